@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tidewell_auth::serving::{ConnectionLimiter, STALL_LIMIT, patience};
-use tidewell_cache::{drive_disk_reads, give_way_to_disk_reads};
+use tidewell_cache::drive_disk_reads;
 use tidewell_net::{Listener, Stream, WriteTimeout};
 use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING, Request};
@@ -163,7 +163,6 @@ impl Connection {
     fn poll_timed_turn(&mut self, context: &mut Context) -> Poll<io::Result<Turn>> {
         let began = Instant::now();
         self.requests.caller.sweep_tokens(&self.requests.server.admission, context);
-        give_way_to_disk_reads();
         self.decide_frugality();
         let turn = self.poll_turn(context, began);
         self.charge_buffers();
@@ -201,26 +200,33 @@ impl Connection {
         self.requests.outbox.poll_send(&mut self.socket, context)
     }
 
-    fn poll_turn(&mut self, context: &mut Context, now: Instant) -> Poll<io::Result<Turn>> {
-        let was_midway = self.inbox.is_midway();
-        let may_have_frames = match self.admit_arrivals(now) {
+    fn poll_turn(&mut self, context: &mut Context, mut now: Instant) -> Poll<io::Result<Turn>> {
+        let watched = (self.inbox.is_midway(), self.has_client_closed);
+        // Most turns begin with an arrival. WAL is left to the end of a turn, and then waits for memory.
+        if self.inbox.received().is_empty()
+            && !self.requests.has_log_in_progress()
+            && self.receive(context)?
+        {
+            now = Instant::now();
+        }
+        // Reads of the disk that have ended are answered in the same write as the arrivals.
+        let end = drive_disk_reads(|| match self.admit_arrivals(now) {
+            end @ (None | Some(Turn::UsedUp)) => self.requests.work(context, now).map(|()| end),
+            end => Ok(end),
+        });
+        let may_have_frames = match end? {
             None => false,
             Some(Turn::UsedUp) => true,
             Some(end) => return Poll::Ready(Ok(end)),
         };
-        // Reads of the disk that have ended are answered in the same write as the arrivals.
-        drive_disk_reads();
-        self.requests.work(context, now)?;
-        drive_disk_reads();
         let is_used_up = self.requests.is_turn_over();
         let unsent = self.requests.outbox.bytes();
         let is_all_sent = self.poll_send(context)?.is_ready();
-        let has_received =
-            !may_have_frames && self.requests.has_room_for_arrivals() && self.receive(context)?;
+        let has_received = !may_have_frames && self.receive(context)?;
         if is_used_up {
             return Poll::Ready(Ok(Turn::UsedUp));
         }
-        if has_received || was_midway != self.inbox.is_midway() {
+        if has_received || watched != (self.inbox.is_midway(), self.has_client_closed) {
             return Poll::Ready(Ok(Turn::Progressed));
         }
         if self.has_client_closed && is_all_sent && self.requests.are_all_answered() {
@@ -277,9 +283,10 @@ impl Connection {
         }
     }
 
-    /// Reads from the socket once. If that finds nothing, `context` is woken when there is more.
+    /// Reads from the socket once, if there is room. If that finds nothing, `context` is woken when
+    /// there is more.
     fn receive(&mut self, context: &mut Context) -> io::Result<bool> {
-        if self.has_client_closed {
+        if self.has_client_closed || !self.requests.has_room_for_arrivals() {
             return Ok(false);
         }
         let read = poll_read_buf(Pin::new(&mut self.socket), context, &mut self.inbox.room())?;

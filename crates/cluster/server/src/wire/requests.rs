@@ -21,7 +21,7 @@ mod log;
 mod tests;
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -115,6 +115,8 @@ pub struct Requests {
     /// None is empty. Each waits for its turn among `waiting_reads`, or else is in `disk_turns`.
     disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
     disk_turns: VecDeque<TenantName>,
+    /// One of them never ends. The set wakes its task again whenever it has polled all that it has,
+    /// which would cost a lone miss an empty turn.
     waiting_reads: FuturesUnordered<BoxFuture<'static, Resumed>>,
     log_tasks: JoinSet<(u64, LogAnswer, Reservation)>,
     steps: Steps,
@@ -130,7 +132,7 @@ impl Requests {
             queue: ReadQueue::default(),
             disk_queues: HashMap::default(),
             disk_turns: VecDeque::new(),
-            waiting_reads: FuturesUnordered::new(),
+            waiting_reads: FuturesUnordered::from_iter([pending().boxed()]),
             log_tasks: JoinSet::new(),
             steps: Steps(Arc::new(STEPS_PER_TURN.into())),
         }
@@ -140,7 +142,7 @@ impl Requests {
     pub fn are_all_answered(&self) -> bool {
         self.queue.is_empty()
             && self.disk_queues.is_empty()
-            && self.waiting_reads.is_empty()
+            && self.waiting_reads.len() == 1
             && self.log_tasks.is_empty()
     }
 

@@ -92,7 +92,12 @@ struct Ring {
     has_new_entries: bool,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: FairQueue<Queued>,
+    /// Wakes the ring's own task.
     queued: Arc<Notify>,
+    /// Whether another task is [driving](drive_disk_reads) it.
+    is_driven: bool,
+    /// Whether a look for slow reads is to come.
+    is_looking: bool,
     in_flight: Slab<InFlight>,
 }
 
@@ -144,44 +149,39 @@ pub async fn serve_disk_reads() -> io::Result<()> {
         has_new_entries: false,
         queue: FairQueue::default(),
         queued: queued.clone(),
+        is_driven: false,
+        is_looking: false,
         in_flight: Slab::new(),
     }));
     let _served = Served;
-    let (mut look, mut is_looking) = (pin!(sleep(LOOK_PERIOD)), false);
+    let mut look = pin!(sleep(LOOK_PERIOD));
     loop {
         tokio::select! {
             biased;
-            () = &mut look, if is_looking => {
-                is_looking = false;
+            () = &mut look, if with_ring(|ring| ring.is_looking) => {
                 with_ring(Ring::look_for_slow_reads);
             }
             ready = completions.readable() => ready?.clear_ready(),
             () = queued.notified() => {}
         }
         with_ring(Ring::turn);
-        if !is_looking && with_ring(|ring| !ring.in_flight.is_empty()) {
-            is_looking = true;
+        if with_ring(|ring| ring.is_unwatched()) {
+            with_ring(|ring| ring.is_looking = true);
             look.set(sleep(LOOK_PERIOD));
         }
     }
 }
 
-/// Submits this thread's queued reads, and hands out those that have completed.
+/// Hands out this thread's completed reads, does some `work`, and submits the reads that this has made.
 ///
 /// The ring's own task does that once in each round of the thread's tasks. On a busy thread a round
 /// takes milliseconds, and [`DEPTH`] reads a round are far fewer than the disk can do. So a task that
-/// makes many reads calls this in each of its turns.
-pub fn drive_disk_reads() {
-    RING.with_borrow_mut(|ring| ring.iter_mut().for_each(Ring::turn));
-}
-
-/// Lets this thread's submitter run if it has work. A thread that may stay busy calls this between its turns.
-pub fn give_way_to_disk_reads() {
-    RING.with_borrow_mut(|ring| {
-        if let Some(Ring { submitter, uring, .. }) = ring {
-            submitter.give_way(uring.submission().taskrun());
-        }
-    });
+/// makes many reads does each of its turns through this, which also spares waking the ring's task.
+pub fn drive_disk_reads<T>(work: impl FnOnce() -> T) -> T {
+    RING.with_borrow_mut(|ring| ring.iter_mut().for_each(Ring::begin_driving));
+    let outcome = work();
+    RING.with_borrow_mut(|ring| ring.iter_mut().for_each(Ring::end_driving));
+    outcome
 }
 
 /// Whether this thread has more reads queued than it gives to the disk at once, and some of them are
@@ -223,7 +223,9 @@ fn enqueue(tenant: TenantName, queued: Queued) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
-        ring.queued.notify_one();
+        if !ring.is_driven {
+            ring.queued.notify_one();
+        }
     });
 }
 
@@ -237,6 +239,25 @@ fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> b
 }
 
 impl Ring {
+    fn begin_driving(&mut self) {
+        self.submitter.give_way(self.uring.submission().taskrun());
+        self.turn();
+        self.is_driven = true;
+    }
+
+    fn end_driving(&mut self) {
+        self.is_driven = false;
+        self.turn();
+        if self.is_unwatched() {
+            self.queued.notify_one();
+        }
+    }
+
+    /// Whether it has reads in flight that nobody would find to be slow.
+    fn is_unwatched(&self) -> bool {
+        !self.is_looking && !self.in_flight.is_empty()
+    }
+
     /// Submits what is queued and hands out what has completed.
     ///
     /// Among hundreds of tenants, each takes several reads in its turn. A request that needs many files
@@ -292,6 +313,7 @@ impl Ring {
 
     /// Tells the watchdog of slow reads. If the disk has stalled, all who wait go round it.
     fn look_for_slow_reads(&mut self) {
+        self.is_looking = false;
         // The kernel leaves entries behind if it is short of memory.
         self.has_new_entries = !self.uring.submission().is_empty();
         self.hand_out_completed();
