@@ -190,14 +190,19 @@ impl<'a> PageRead<'a> {
         let Reader { context, pages, .. } = self.reader;
         let PageBuilder { changed_at, records, .. } = self.builder;
         let kind = BaseKind::Read { changed_at, records, is_computed: base.is_none() };
-        let computed = || Some(context.pack_page(&self.builder.contents()?));
-        if let Some(base) = base.or_else(computed) {
+        if let Some(base) = base.or_else(|| self.pack_contents()) {
             pages.put_base(self.page, lsn, kind, base)?;
             if context.page_pool.is_over_limit() {
                 context.memory_wanted.notify_one();
             }
         }
         Ok(())
+    }
+
+    /// Its copies of the page must not be in the frame of every miss.
+    #[inline(never)]
+    fn pack_contents(&mut self) -> Option<Base> {
+        Some(self.reader.context.pack_page(&self.builder.contents()?))
     }
 
     #[inline]

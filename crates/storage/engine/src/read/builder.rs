@@ -8,7 +8,9 @@
 //! - Two records share a position. The answer would show the middle of their entry.
 
 use tidewell_layer::Version;
-use tidewell_types::{Lsn, Malformed, PAGE_BYTES, PackedPageWriter, Page, Record, Redo};
+use tidewell_types::{
+    Cursor, Lsn, Malformed, PAGE_BYTES, PackedPageWriter, Page, Record, Redo, unpack_page,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Form {
@@ -65,12 +67,24 @@ impl<'a> PageBuilder<'a> {
             self.form = Form::Packed;
             return Ok(());
         }
-        if self.form != Form::Plain {
-            *self.out.buffer() =
-                self.contents().ok_or(Malformed("a packed page does not unpack"))?;
-            self.form = Form::Plain;
-        }
+        self.build()?;
         record.apply(self.redo, self.out.buffer())
+    }
+
+    /// Builds the page so far in its buffer, which then holds no packed page. Its copy must not be in
+    /// the frame of a hit, which would touch every page of that stack.
+    #[inline(never)]
+    fn build(&mut self) -> Result<(), Malformed> {
+        match std::mem::replace(&mut self.form, Form::Plain) {
+            Form::Empty => self.out.buffer().fill(0),
+            Form::Packed => {
+                self.out.finish();
+                let packed = *self.out.buffer();
+                unpack_page(&mut Cursor::new(&packed), self.redo, self.out.buffer())?;
+            }
+            Form::Plain => {}
+        }
+        Ok(())
     }
 
     /// The page so far, unless its base is malformed.
