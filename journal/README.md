@@ -63,6 +63,7 @@ and a *kept page* is a cached one.
 - [Reads run in rounds, on cores of their own](reads-in-rounds.md)
 - [The tail latency of reads](tail-of-reads.md)
 - [Read threads fill whatever time they are given](elastic-read-threads.md)
+- [Submitting disk reads from the read thread's own core](submitting-on-the-same-core.md)
 - [What the soak's slowest reads wait for](what-the-soak-waits-for.md)
 - [What a flood's neighbours wait for](calm-neighbours.md)
 - [Tails are loaded after an attach](loading-tails.md)
