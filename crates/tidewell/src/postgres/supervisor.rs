@@ -222,7 +222,8 @@ async fn watch(
 /// Starts a process that removes the mount and the directory when its input ends, even if this process
 /// is killed. FUSE's own `auto_unmount` leaves the mount if it looks while the connection is closing.
 fn start_janitor(directory: &Path) -> io::Result<Child> {
-    let script = r#"read -r _; fusermount3 -uz "$1/data"; rmdir "$1/data" && rm -r "$1""#;
+    // PostgreSQL removes its socket meanwhile, which would stop an `rm` without `-f`.
+    let script = r#"read -r _; fusermount3 -uz "$1/data"; rmdir "$1/data" && rm -rf "$1""#;
     let mut sh = Command::new("sh");
     sh.args(["-c", script, "tidewell-janitor"]).arg(directory).process_group(0);
     sh.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
