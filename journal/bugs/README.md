@@ -388,7 +388,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A late migration moved the next tenant of the name](a-late-migration-moved-the-next-tenant.md)
 - [A late migration undid one that had left the tenant in place](a-late-move-undid-a-move-in-place.md)
 - [A later backup brings its younger tenants into a restored cluster](a-later-backup-brings-tenants-into-a-restored-cluster.md)
-- [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md) (partly open)
+- [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md)
 - [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
 - [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
 - [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md)
