@@ -115,8 +115,12 @@ async fn log_becomes_durable_on_a_disk_that_refuses_writes_and_is_cached_again_o
     let tenant = rig.create("shop", None).await;
     Pattern::DENSE.save(&tenant, 0..100).await;
     rig.finish_writes().await;
-    assert!(Pattern::DENSE.check(&tenant, 0..100).await);
     assert!(rig.metric("failed_disk_writes_total").await > 0);
+    assert!(tenant.layers().await.unwrap().iter().all(|layer| layer.local_bytes == 0));
+    Pattern::DENSE.check(&tenant, 0..100).await;
+    // Memory may still have had those pages.
+    tenant.evict().await.unwrap();
+    assert!(Pattern::DENSE.check(&tenant, 0..100).await);
 
     for directory in &directories {
         fs::remove_file(directory).and_then(|()| fs::create_dir(directory)).unwrap();
