@@ -4,7 +4,7 @@
 //! between them without fragmentation. An [`Arena`] cuts chunks into buffers of any size.
 //! A [`Meter`] counts the bytes that some kind of work holds.
 //! A [`Pool`] shares a budget fairly, and the [`MemoryAccount`] keeps the whole process within its budget.
-//! A [`SuspendDetector`] tells when the machine itself has stood still.
+//! A [`ReadQueue`] orders a backlog of reads, and a [`SuspendDetector`] tells when the machine itself has stood still.
 
 mod account;
 mod arena;
@@ -13,6 +13,7 @@ mod core_yield;
 mod cpu_prefetch;
 mod meter;
 mod pool;
+mod read_queue;
 mod suspend;
 mod token_bucket;
 
@@ -23,5 +24,6 @@ pub use core_yield::{set_background_behind, yield_core, yield_core_unless_behind
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
 pub use pool::{Holder, Pool, Reservation};
+pub use read_queue::{Next, ReadQueue, TenantQueue};
 pub use suspend::{Clock, Clocks, SuspendDetector};
 pub use token_bucket::TokenBucket;

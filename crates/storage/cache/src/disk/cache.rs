@@ -224,7 +224,7 @@ impl DiskCache {
         };
         match class {
             Some(class) => self.queue.submit(Request::new(class, tenant, bytes), work),
-            None => self.queue.run_read(&Handle::current(), work),
+            None => self.queue.run_read(&Handle::current(), tenant, work),
         }
         let read = self.queue.watchdog().unless(Watchdog::have_reads_stalled, read).await;
         read.and_then(Result::ok).unwrap_or_else(|| Err(Errno::CANCELED.into()))

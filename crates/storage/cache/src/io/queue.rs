@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_resources::{Charge, Meter};
+use tidewell_resources::{Charge, Meter, Next, ReadQueue};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -29,6 +29,11 @@ use crate::io::aligned::ALIGNMENT;
 use crate::io::fair_queue::FairQueue;
 use crate::io::file_system::FileSystem;
 
+/// Reads that have waited this long for the disk are a backlog. A shorter queue is served in order, since
+/// newest first would starve reads whose clients are still waiting.
+const BACKLOG_MS: u64 = 2000;
+/// A read that is given up is dropped by its reader, and then costs nothing here.
+const NO_DEADLINE: Duration = Duration::from_secs(3600);
 /// Two of these in flight take most of a device's bandwidth, and delay a read by about 0.1 ms.
 const PIECE_BYTES: usize = 128 << 10;
 const LARGEST_PIECE_BYTES: usize = 8 * PIECE_BYTES;
@@ -113,7 +118,27 @@ struct Job {
     /// What it has in flight at a time, before its pieces grow.
     weight_bytes: usize,
     since: Instant,
-    work: Box<dyn FnOnce(&mut Turn) + Send>,
+    work: Work,
+}
+
+type Work = Box<dyn FnOnce(&mut Turn) + Send>;
+
+/// A call on the pool of threads that makes one of the waiting reads, which need not be its own.
+struct ReadSlot(Option<Turn>);
+
+impl ReadSlot {
+    fn run(mut self) {
+        if let Some(mut turn) = self.0.take() {
+            turn.queue.next_read()(&mut turn);
+        }
+    }
+}
+
+impl Drop for ReadSlot {
+    /// A pool that shuts down drops its calls, and every read that stays must still have one.
+    fn drop(&mut self) {
+        drop(self.0.take().map(|turn| turn.queue.next_read()));
+    }
 }
 
 /// The jobs of one class.
@@ -128,6 +153,8 @@ pub struct DiskQueue {
     shares: [Mutex<Share>; 6],
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
+    /// Those of them that wait for a thread of the pool.
+    waiting_reads: Mutex<ReadQueue<Work, BACKLOG_MS>>,
     pieces_since_a_read: AtomicU32,
     pub is_compaction_late: AtomicBool,
     /// Whether late compaction is needed to free the disk or memory.
@@ -162,6 +189,7 @@ impl DiskQueue {
             files,
             shares,
             reads,
+            waiting_reads: Mutex::default(),
             pieces_since_a_read,
             is_compaction_late,
             is_room_overdrawn: false.into(),
@@ -187,18 +215,28 @@ impl DiskQueue {
         self.reads.charge(1)
     }
 
-    /// Runs a reader's small read at once, on a blocking thread of `runtime`.
+    /// Runs a reader's small read on a blocking thread of `runtime`. In a backlog, tenants take turns
+    /// and their newest reads go first, since the clients of the oldest may have given up.
     pub fn run_read(
         self: &Arc<Self>,
         runtime: &Handle,
+        tenant: TenantName,
         work: impl FnOnce(&mut Turn) + Send + 'static,
     ) {
-        let (counted, mut turn) = (self.count_read(), self.turn(Lane::Reads));
-        let read = move || {
+        let (counted, now) = (self.count_read(), Instant::now());
+        let read = move |turn: &mut Turn| {
             let _counted = counted;
-            work(&mut turn);
+            work(turn);
         };
-        self.files.run_read(runtime, Box::new(read));
+        self.waiting_reads.lock().push(tenant, now, now + NO_DEADLINE, Box::new(read));
+        let slot = ReadSlot(Some(self.turn(Lane::Reads)));
+        self.files.run_read(runtime, Box::new(|| slot.run()));
+    }
+
+    fn next_read(&self) -> Work {
+        let next = self.waiting_reads.lock().pop(Instant::now());
+        let (Next::Run(read) | Next::Expired(read)) = next.expect("each slot has a read");
+        read
     }
 
     /// Runs `work` when its turn has come.
@@ -372,6 +410,25 @@ mod tests {
         assert_eq!(starts.recv().unwrap(), "write");
         drop(first);
         assert_eq!(Vec::from_iter(starts.iter().take(3)), ["second", "other", "third"]);
+    }
+
+    #[test]
+    fn in_a_backlog_on_the_pool_tenants_take_turns_and_their_newest_reads_go_first() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().start_paused(true).max_blocking_threads(1);
+        runtime.build().unwrap().block_on(async {
+            let (queue, (started, starts), (end, ended)) =
+                (queue(), mpsc::channel(), mpsc::channel::<()>());
+            tokio::task::spawn_blocking(move || ended.recv());
+            for (tenant, name) in [("a", "oldest"), ("a", "old"), ("a", "new"), ("b", "other")] {
+                let started = started.clone();
+                let note = move |_: &mut Turn| started.send(name).unwrap();
+                queue.run_read(&Handle::current(), tenant.parse().unwrap(), note);
+            }
+            tokio::time::advance(Duration::from_millis(BACKLOG_MS)).await;
+            drop(end);
+            assert_eq!(Vec::from_iter(starts.iter().take(4)), ["new", "other", "old", "oldest"]);
+        });
     }
 
     #[tokio::test(start_paused = true)]
