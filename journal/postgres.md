@@ -124,6 +124,11 @@ trips, but would tear pages, and so bring back full-page writes.
 The regression and isolation suites pass on 15.18 (217 and 115 tests) and on 18.6 (231 and 122), and so
 does `pg_amcheck` after a crash that follows them.
 
+Four runs of 54 rounds of crashes lost none of 16,140 noted commits, and passed `pg_amcheck` after each
+round. With `synchronous_commit=off`, the same test reports a lost commit. An earlier run failed in its
+84th round, because a killed command had left its directory. `rm -r` gives up on a directory when a file
+in it vanishes, as PostgreSQL's socket does, so it is now `rm -rf`.
+
 Ten bugs were planted in the volume, the tree and the files, and the tests caught nine. The tenth used a
 dropped page that was still in memory as the base of a patch, and now has a test of its own.
 
