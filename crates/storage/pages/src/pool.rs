@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
 use tidewell_resources::{Arena, ChunkPool, Meter, PROCESS_MEMORY};
-use tidewell_types::PageNo;
+use tidewell_types::{PageNo, pack};
 
 use crate::clock::Hand;
 use crate::entry::Entry;
@@ -131,7 +131,7 @@ impl PagePool {
 
     /// Packs a base record.
     pub fn pack_base(&self, record: &[u8]) -> Base {
-        Base::of_record(&self.arena, record)
+        Base::of_record(&self.arena, record, pack)
     }
 
     #[inline]

@@ -15,7 +15,7 @@ use std::cell::RefCell;
 
 use crc_fast::crc32_iscsi;
 use tidewell_resources::{Arena, Buffer};
-use tidewell_types::{Lsn, pack};
+use tidewell_types::Lsn;
 
 pub const HEADER_BYTES: usize = size_of::<u64>();
 const LSN_BITS: u32 = 48;
@@ -36,7 +36,7 @@ impl Base {
         Base(arena.copy_of(&[packed, &crc32_iscsi(packed).to_le_bytes()]))
     }
 
-    pub(crate) fn of_record(arena: &Arena, record: &[u8]) -> Base {
+    pub(crate) fn of_record(arena: &Arena, record: &[u8], pack: fn(&[u8], &mut Vec<u8>)) -> Base {
         thread_local!(static PACKED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         PACKED.with_borrow_mut(|packed| {
             packed.clear();

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use tidewell_layer::Version;
 use tidewell_resources::Charge;
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo, pack, pack_quickly};
 
 use crate::entry::{Entry, LONG_CHAIN};
 use crate::leaf::LeafNo;
@@ -14,6 +14,9 @@ use crate::pool::{Bucket, Leaves, PagePool, entry_in, position_in};
 use crate::span::{Base, Damaged, Origin};
 use crate::sync::{AtomicU64, Mutex, MutexGuard};
 use crate::walk::{Cursor, Walk, walk_absent};
+
+/// A page is *worn* if its base is longer than this. LZ4 takes about 20 µs to save so little.
+const WORN_BYTES: usize = PAGE_BYTES / 4 * 3;
 
 /// What a tenant's leaves have in common. Its locks are taken after a bucket's.
 pub struct Owner {
@@ -190,6 +193,17 @@ impl PageTable {
     pub fn known_above(&self, page: PageNo) -> Lsn {
         let mut leaves = self.lock(page);
         entry_in(&mut leaves, &self.owner, page).map_or_else(|| self.floor(), |it| it.span(0).start)
+    }
+
+    /// Packs `record`, which is `page` as of `lsn`, to end a long chain. Such a base is usually replaced
+    /// soon, so it is not compressed if the one beneath it is worn.
+    pub fn pack_materialized(&self, page: PageNo, lsn: Lsn, record: &[u8]) -> Base {
+        let last_bytes = entry_in(&mut self.lock(page), &self.owner, page).and_then(|entry| {
+            let span = entry.span(entry.base_beneath(entry.index_at(lsn)?));
+            span.base.as_ref().map(|base| base.0.len())
+        });
+        let pack = if last_bytes > Some(WORN_BYTES) { pack_quickly } else { pack };
+        Base::of_record(&self.pool.arena, record, pack)
     }
 
     /// Takes `base` as the page as of `lsn`, all of whose WAL must have been inserted. It returns

@@ -384,6 +384,22 @@ fn a_chain_is_reported_each_time_that_it_grows_long() {
 }
 
 #[test]
+fn the_end_of_a_long_chain_is_compressed_unless_that_has_gained_little_for_the_base_beneath() {
+    for (noise_bytes, is_compressed) in [(5500, true), (6500, false)] {
+        let (mut rig, mut data) = (Rig::new(1), vec![7; PAGE_BYTES]);
+        // Too few different bytes to be taken for noise, and no repeats.
+        data[..noise_bytes].fill_with(|| rig.random.u8(1..100));
+        rig.append(1, &[(PageNo(5), Change::Image { data }), add(5)]);
+        let record = SyntheticRedo.base_of(&rig.expected(PageNo(5), rig.tip).0);
+        let base = rig.table.pack_materialized(PageNo(5), rig.tip, &record);
+        assert_eq!(base.memory_bytes() < PAGE_BYTES, is_compressed);
+        assert!(rig.pool.pack_base(&record).memory_bytes() < PAGE_BYTES);
+        rig.table.put_base(PageNo(5), rig.tip, BaseKind::Materialized, base).unwrap();
+        assert_eq!(rig.check_read(PageNo(5), rig.tip, |_| ()), 0);
+    }
+}
+
+#[test]
 fn eviction_keeps_what_is_unflushed_or_read_and_takes_bases_before_tails() {
     let mut rig = Rig::new(1);
     for page in 0..640 {

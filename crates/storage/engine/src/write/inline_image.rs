@@ -239,7 +239,7 @@ async fn cut(
         && (!has_size_limit(attachment)
             || attachment.writer.log.lock().size_limit.reserve_cut_in_memtable(layer.start()))
     {
-        let base = context.pack_page(&contents);
+        let base = pages.pack_materialized(page, lsn, &context.redo.base_of(&contents));
         layer.charge_cut(base.memory_bytes() as u64);
         if pages.put_base(page, lsn, BaseKind::Materialized, base).is_err() {
             attachment.abandon_as_damaged();
