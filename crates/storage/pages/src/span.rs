@@ -105,11 +105,11 @@ impl Span {
     /// The record's length must fit 16 bits, as it does in the WAL.
     #[inline]
     pub fn push(&mut self, arena: &Arena, lsn: Lsn, record: &[u8]) {
-        let (header, end) =
-            (lsn.0 & LSN_MASK | (record.len() as u64) << LSN_BITS, self.tail_bytes());
-        arena.append(&mut self.tail, &[&header.to_le_bytes(), record]);
-        let added = &self.tail.as_deref().unwrap_or_default()[end..];
-        self.tail_checksum = crc32c::crc32c_append(self.tail_checksum, added);
+        let header = lsn.0 & LSN_MASK | (record.len() as u64) << LSN_BITS;
+        let parts = [&header.to_le_bytes(), record];
+        arena.append(&mut self.tail, &parts);
+        // Reading the copy would wait for the tail's memory, which is usually cold.
+        self.tail_checksum = parts.into_iter().fold(self.tail_checksum, crc32c::crc32c_append);
         self.records += 1;
     }
 
