@@ -7,25 +7,24 @@
 //!
 //! A longer append is [parsed twice](parse), and only a few batches are kept at a time. The first pass
 //! works out what the records will take, which is [admitted](crate::write::admission) before the second
-//! pass begins. An append that no memtable can take, or that has a drop, is
+//! [pass](shards) begins. An append that no memtable can take, or that has a drop, is
 //! [written through](write_through). So is every append after a [last flush](crate::write::last_flush).
 
 mod parse;
+mod shards;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use parking_lot::MutexGuard;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Digest, Error, Lsn, Mark, PageNo, Part, ThrottleCause};
-use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub use self::parse::check_record;
-use self::parse::{BATCH_BYTES, Batches, Survey, joined, parse_batches, survey};
+use self::parse::{BATCH_BYTES, Survey, joined, survey};
 use crate::audit::Tally;
 use crate::memtable::Memtable;
 use crate::shared::context::Context;
@@ -114,7 +113,7 @@ pub async fn append(
             }
         }
     };
-    let Admission { undurable, mut memory } = admission;
+    let Admission { undurable, memory } = admission;
 
     let turn = take_turn(attachment, &mut wait).await?;
     if turn.strong_count() > 0 {
@@ -123,8 +122,9 @@ pub async fn append(
     }
     if let Some((batch, times)) = only_batch {
         let layer = begin_insert(attachment, previous)?;
-        let long_chains = layer.insert(&attachment.reader.pages, batch, &entries);
-        layer.add_times(&times, attachment.context.store.unix_ms());
+        let times = (&times, attachment.context.store.unix_ms());
+        let long_chains =
+            layer.insert(&attachment.reader.pages, batch, &entries, times).long_chains;
         drop(memory);
         let overdue = inline_image::cut_within_one_slice(attachment, &layer, long_chains);
         let progress = finish_insert(attachment, reached, tally, undurable);
@@ -138,11 +138,7 @@ pub async fn append(
     let attachment = attachment.clone();
     let insertion = tokio::spawn(async move {
         let _turn = turn;
-        let long_chains =
-            insert_in_slices(&attachment, &layer, &entries, batches, &mut memory).await?;
-        drop((entries, memory));
-        inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
-        attachment.check_live()?;
+        shards::insert_and_cut(&attachment, &layer, entries, batches, memory).await?;
         Ok(finish_insert(&attachment, reached, tally, undurable))
     });
     joined(insertion.await)?
@@ -203,32 +199,6 @@ fn begin_insert(attachment: &Arc<Attachment>, previous: Mark) -> Result<Arc<Memt
     let mut log = lock_for_append(attachment, previous)?;
     log.is_inserting = true;
     Ok(open_stretch(attachment, &mut log).layer.clone())
-}
-
-/// Inserts records, and releases what is `reserved` for them as the
-/// layer takes it. Returns where chains have grown long. It stops half way only if the attachment
-/// has ended, after which nothing reads or flushes the layer.
-async fn insert_in_slices(
-    attachment: &Attachment,
-    layer: &Memtable,
-    entries: &Bytes,
-    batches: Batches,
-    reserved: &mut Charge,
-) -> Result<Vec<(PageNo, Lsn)>, Error> {
-    let mut layer_bytes = layer.memory_bytes();
-    let mut long_chains = Vec::new();
-    let now_ms = attachment.context.store.unix_ms();
-    let mut parsed = parse_batches(&attachment.context, entries, batches);
-    while let Some((batch, times)) = parsed.next().await.transpose()? {
-        PROCESS_MEMORY.wait_for_room().await;
-        attachment.check_live()?;
-        long_chains.extend(layer.insert(&attachment.reader.pages, batch, entries));
-        layer.add_times(&times, now_ms);
-        let bytes_before = std::mem::replace(&mut layer_bytes, layer.memory_bytes());
-        reserved.release(layer_bytes - bytes_before);
-        yield_now().await;
-    }
-    Ok(long_chains)
 }
 
 /// Shows readers the records that have been inserted, whose log is charged as `undurable`.

@@ -8,7 +8,6 @@ use std::ops::Range;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
-use crate::page_set::PageSet;
 use crate::pool::{PagePool, entry_in};
 use crate::prefetch::prefetch;
 use crate::span::{Base, HEADER_BYTES, Span};
@@ -60,13 +59,13 @@ impl Batch {
 }
 
 impl PageTable {
-    /// Inserts a batch whose records are in `wal`. Its LSNs must not be below any in the table.
-    /// `changed` is the set of the pages that have changed above `since`, and it adds to that.
+    /// Inserts a batch whose records are in `wal`. Its LSNs must not be below any that its pages have.
+    /// It adds to `changed` the pages that had not changed above `since`.
     pub fn insert(
         &self,
         mut batch: Batch,
         wal: &[u8],
-        (changed, since): (&mut PageSet, Lsn),
+        (changed, since): (&mut impl Extend<PageNo>, Lsn),
     ) -> Inserted {
         let (mut inserted, pool) = (Inserted::default(), &*self.pool);
         for changes in batch.0.chunks_mut(RECORDS_AT_ONCE) {
@@ -99,7 +98,7 @@ impl PageTable {
                     inserted.tail_bytes += (HEADER_BYTES + record.len()) as u64;
                 }
                 drop(leaves);
-                memory_bytes += if is_first { changed.insert(page) } else { 0 };
+                changed.extend(is_first.then_some(page));
                 inserted.memory_bytes += memory_bytes as u64;
             }
         }

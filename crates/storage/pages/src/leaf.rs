@@ -25,6 +25,14 @@ impl LeafNo {
         LeafNo(page.0 / LEAF_PAGES)
     }
 
+    /// Deals leaves out evenly among so many `shards`.
+    #[inline]
+    pub fn shard_among(self, shards: usize) -> usize {
+        // Multiples of the golden ratio are spread evenly, and this needs no division.
+        ((u128::from(self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * shards as u128) >> u64::BITS)
+            as usize
+    }
+
     /// Its pages whose bits are set in `mask`, in order.
     pub(crate) fn pages(self, mut mask: u64) -> impl Iterator<Item = PageNo> + Clone {
         std::iter::from_fn(move || {

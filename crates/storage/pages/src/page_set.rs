@@ -17,6 +17,12 @@ pub struct PageSet {
     pages: usize,
 }
 
+impl Extend<PageNo> for PageSet {
+    fn extend<I: IntoIterator<Item = PageNo>>(&mut self, pages: I) {
+        pages.into_iter().for_each(|page| _ = self.insert(page));
+    }
+}
+
 impl PageSet {
     /// Adds a page, and returns the memory that this has taken.
     #[inline]

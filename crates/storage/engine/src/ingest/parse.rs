@@ -1,17 +1,10 @@
 //! The two passes over an append's entries. The first checks them, and the second packs their records.
-//!
-//! A writer has one append in flight, so the time that an append takes bounds its tenant's rate. Packing
-//! is most of that time, so the second pass works on several batches at once.
-
-use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
 use smallvec::SmallVec;
 use tidewell_pages::{Batch, Footprint};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Bookmark, Change, Error, LogRecord, LogScanner, Mark, PageNo, Redo};
-use tokio::runtime::Handle;
 use tokio::task::{JoinError, yield_now};
 
 use crate::audit::Tally;
@@ -26,8 +19,6 @@ pub const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
 pub const BATCH_BYTES: usize = 256 << 10;
 /// A batch takes the record that fills it, however long that is.
 const MOST_BATCH_BYTES: usize = BATCH_BYTES + u16::MAX as usize;
-/// One append is packed on at most this many threads, and on at most two thirds of its runtime's.
-const MOST_PACKING_THREADS: usize = 4;
 
 /// What the first pass over an append finds.
 pub struct Survey {
@@ -146,34 +137,18 @@ fn scan_batch<'a>(
     Ok(times)
 }
 
-/// The `batches` that [`survey`] has found in `entries`, in order and ready for a memtable.
-pub fn parse_batches(
-    context: &Arc<Context>,
-    entries: &Bytes,
-    batches: Batches,
-) -> impl Stream<Item = Result<(Batch, WriterTimes), Error>> {
-    let threads =
-        (Handle::current().metrics().num_workers() * 2 / 3).clamp(1, MOST_PACKING_THREADS);
-    let parse = move |(start, bytes): (Bookmark, usize)| {
-        let (context, entries) = (context.clone(), entries.clone());
-        let parse = async move { parse_batch(&context, &entries, start, bytes) };
-        // A batch of small records has little to pack, and would cost more to hand over.
-        let is_handed_over = threads > 1 && bytes >= BATCH_BYTES / 2;
-        async move { if is_handed_over { joined(tokio::spawn(parse).await) } else { Ok(parse.await) } }
-    };
-    stream::iter(batches).map(parse).buffered(threads)
-}
-
-/// Packs the batch at `start`, which has so many `bytes` of log.
-fn parse_batch(
+/// Packs the records of the pages that `is_wanted` in one of the batches that [`survey`] has found.
+pub fn parse_batch(
     context: &Context,
     entries: &[u8],
-    start: Bookmark,
-    bytes: usize,
+    (start, bytes): (Bookmark, usize),
+    is_wanted: impl Fn(PageNo) -> bool,
 ) -> (Batch, WriterTimes) {
     let (mut batch, mut scanner) = (Batch::for_wal(bytes), LogScanner::resume(start, entries));
-    let add = |change| {
-        push(context, &mut batch, entries, change);
+    let add = |change: LogRecord| {
+        if is_wanted(change.page) {
+            push(context, &mut batch, entries, change);
+        }
         Ok(())
     };
     let times =

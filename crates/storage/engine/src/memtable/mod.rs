@@ -9,10 +9,11 @@ use std::collections::VecDeque;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tidewell_layer::Stratum;
-use tidewell_pages::{Batch, LeafNo, PageSet, PageTable};
-use tidewell_resources::{Charge, Meter};
-use tidewell_types::{Lsn, PageNo};
+use tidewell_pages::{Batch, Inserted, LeafNo, PageSet, PageTable};
+use tidewell_resources::{Charge, Meter, prefetch_memory_at};
+use tidewell_types::{Lsn, PageNo, TimeRun};
 
 use self::times::Times;
 pub use self::times::WriterTimes;
@@ -99,14 +100,26 @@ impl Memtable {
         self.contents.lock().pages.pages() as u64
     }
 
-    /// Adds a batch whose records are in `entries`, and returns where chains have grown long, each
-    /// page's in order.
-    pub fn insert(&self, table: &PageTable, batch: Batch, entries: &[u8]) -> Vec<(PageNo, Lsn)> {
+    /// Adds a batch whose records are in `entries`, and the times of its entries. Those that their writer
+    /// has not dated get `now_ms`. Batches that share no page may be added at once, if only one has times.
+    pub fn insert(
+        &self,
+        table: &PageTable,
+        batch: Batch,
+        entries: &[u8],
+        (times, now_ms): (&WriterTimes, u64),
+    ) -> Inserted {
+        // A tenant that seldom appends has none of this in the processor's cache, so the waits should overlap.
+        let last_run = self.contents.lock().times.last_address();
+        prefetch_memory_at(last_run, 2 * size_of::<TimeRun>());
+        let mut changed = SmallVec::<[_; 32]>::new();
+        let mut inserted = table.insert(batch, entries, (&mut changed, self.start));
         let contents = &mut *self.contents.lock();
-        let inserted = table.insert(batch, entries, (&mut contents.pages, self.start));
+        let set_bytes: usize = changed.into_iter().map(|page| contents.pages.insert(page)).sum();
+        inserted.memory_bytes += set_bytes as u64 + contents.times.add(times, now_ms);
         contents.memory.add(inserted.memory_bytes);
         contents.tail_bytes += inserted.tail_bytes;
-        inserted.long_chains
+        inserted
     }
 
     /// The pages that it has versions of, in order and by leaf.

@@ -36,6 +36,17 @@ pub(super) struct Times {
 }
 
 impl Times {
+    /// Adds the times of the next entries, and returns the memory that they take.
+    pub fn add(&mut self, times: &WriterTimes, now_ms: u64) -> u64 {
+        let runs = times.0.iter().map(|&(end, ms)| TimeRun { end, unix_ms: ms.unwrap_or(now_ms) });
+        runs.filter(|&run| self.push(run)).count() as u64 * TIME_RUN_BYTES
+    }
+
+    /// Where its last run lies in memory.
+    pub fn last_address(&self) -> usize {
+        self.newest_chunk.last().map_or(self.newest_chunk.as_ptr(), std::ptr::from_ref).addr()
+    }
+
     /// Returns false if `run` has only extended the last one.
     fn push(&mut self, run: TimeRun) -> bool {
         if let Some(last) = self.newest_chunk.last_mut().filter(|it| it.unix_ms == run.unix_ms) {
@@ -56,14 +67,6 @@ impl Times {
 }
 
 impl Memtable {
-    /// Adds the times of the next entries. Those that their writer has not dated get `now_ms`.
-    pub fn add_times(&self, times: &WriterTimes, now_ms: u64) {
-        let contents = &mut *self.contents.lock();
-        let runs = times.0.iter().map(|&(end, ms)| TimeRun { end, unix_ms: ms.unwrap_or(now_ms) });
-        let added = runs.filter(|&run| contents.times.push(run)).count();
-        contents.memory.add(added as u64 * TIME_RUN_BYTES);
-    }
-
     /// Its runs in the order of the log, one chunk at a time. While an append is being inserted, they
     /// can reach above the ingested position.
     pub fn times(&self) -> impl Iterator<Item = Vec<TimeRun>> {

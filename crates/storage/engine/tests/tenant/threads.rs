@@ -92,18 +92,20 @@ async fn every_read_is_exact_while_everything_else_runs_on_other_threads() {
     assert_eq!(server.bucket.dangling(), [""; 0]);
 }
 
-/// Stretches of images are packed on other threads, and those of small records are not. Batches of both
-/// kinds end in the middle of entries.
+/// The pages lie in ten leaves of the page table, so every thread has some. Batches of images and of small
+/// records end in the middle of entries.
 #[tokio::test(flavor = "multi_thread", worker_threads = 6)]
-async fn a_large_append_keeps_its_order_although_several_threads_pack_it() {
+async fn a_large_append_keeps_its_order_although_several_threads_insert_it() {
     let server = Server::new(Setup::roomy());
     let (mut checked, mut random) = (Checked::create(&server, "a").await, Rng::with_seed(1));
     let mut change = |at: u64| match at % 3000 < 200 && at.is_multiple_of(2) {
-        true => (PageNo(random.u64(1..PAGES)), image(&mut random)),
-        false => (PageNo(random.u64(..PAGES)), delta(&mut random)),
+        true => (PageNo(40 * random.u64(1..PAGES)), image(&mut random)),
+        false => (PageNo(40 * random.u64(..PAGES)), delta(&mut random)),
     };
     let changes = Vec::from_iter((0..12_000).map(&mut change));
     checked.append(changes.chunks(77).map(<[_]>::to_vec).collect()).await;
     assert_eq!(checked.tenant.progress().durable.lsn, Lsn(0), "it was written through");
     checked.check_history().await;
+    checked.flush().await;
+    checked.successor(&server).await.check_history().await;
 }
