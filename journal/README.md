@@ -50,6 +50,7 @@ and a *kept page* is a cached one.
 - [Recovering from an overload](recovering-from-overload.md)
 - [The processor's cost of writing](cost-of-writing.md)
 - [Passes over the WAL](passes-over-the-wal.md)
+- [The cost of WAL in the page table](cost-of-wal.md)
 - [An attached tenant is a reader and a writer](reader-and-writer.md)
 
 ## Reading
