@@ -47,6 +47,7 @@ and a *kept page* is a cached one.
 - [Compaction merges in tiers, and thins old images](compaction.md)
 - [New layers are audited before their commit](auditing-new-layers.md)
 - [Images are made on demand](images-on-demand.md), and [why they came late](late-images.md)
+- [The WAL pays for images](paying-for-images.md), so uploads do not grow with the tenant
 - [Recovering from an overload](recovering-from-overload.md)
 - [The processor's cost of writing](cost-of-writing.md)
 - [Passes over the WAL](passes-over-the-wal.md)

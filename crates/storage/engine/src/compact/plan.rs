@@ -109,6 +109,8 @@ pub struct Demand {
     pub wants_images: bool,
     /// The reads of files that a job would have spared. A tenant without tails gets them back by these.
     pub excess_reads: u64,
+    /// The layers of the newest images in which no page has changed. New images share those for nothing.
+    pub shared_bytes: u64,
     /// Where its tails begin. Images need no scan of the deltas above that position.
     pub tails_start: Option<Lsn>,
 }
@@ -123,7 +125,8 @@ impl Demand {
         let spared_bytes = self.excess_reads.saturating_mul(BYTES_PER_READ);
         let gain_bytes = bytes(&top.deltas).max(spared_bytes);
         let scanned_bytes = bytes(top.without_tails(self));
-        Some(gain_bytes as f64 / (top.sizes().image_cost_bytes() + scanned_bytes) as f64)
+        let cost_bytes = top.sizes().without(self.shared_bytes).image_cost_bytes() + scanned_bytes;
+        Some(gain_bytes as f64 / cost_bytes as f64)
     }
 
     fn has_paid_for(self, cost_bytes: u64) -> bool {
@@ -154,6 +157,11 @@ pub struct TopSizes {
 impl TopSizes {
     pub fn of<'a>(strata: impl Strata<'a>) -> TopSizes {
         Interval::top(strata.rev()).sizes()
+    }
+
+    /// Leaves out the image layers that new images would share.
+    pub fn without(self, shared_bytes: u64) -> TopSizes {
+        TopSizes { image_bytes: self.image_bytes.saturating_sub(shared_bytes), ..self }
     }
 
     /// What writing new images would cost.
@@ -333,10 +341,16 @@ fn collect<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
 
 /// The job that memory or readers ask for.
 fn demanded(top: &Interval, demand: Demand) -> Option<Plan> {
-    let is_paid = |plan: &Plan| demand.has_paid_for(plan.cost_bytes());
+    let rewritten_bytes = top.sizes().without(demand.shared_bytes).image_bytes;
+    // A layer that is shared is neither read nor written.
+    let spared_bytes = 2 * (top.base_bytes() - rewritten_bytes);
+    let is_due = |image: &Plan| {
+        demand.wants_images || demand.has_paid_for(image.cost_bytes() - spared_bytes)
+    };
     // Only images bring the tails back, so a merge must be far cheaper to go before them.
-    let is_cheap = |merge: &Plan| 3 * merge.input_bytes() < top.base_bytes();
-    (top.image_for(demand).filter(|image| demand.wants_images || is_paid(image)))
+    let is_cheap = |merge: &Plan| 3 * merge.input_bytes() < rewritten_bytes;
+    let is_paid = |merge: &Plan| demand.has_paid_for(merge.cost_bytes());
+    (top.image_for(demand).filter(is_due))
         .or_else(|| top.merge_similar().filter(|merge| is_cheap(merge) && is_paid(merge)))
 }
 

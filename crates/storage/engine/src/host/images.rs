@@ -8,6 +8,10 @@
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
 //!
+//! A tenant is asked only if its log has [paid for](paid_cost) the images. So they cost at most twice
+//! the log, however large the tenant is. Until then its tails stay while they fit, and are shed
+//! when they do not.
+//!
 //! Images that are late free more for the same work, and catch up by themselves. Meanwhile the tails
 //! take memory from the bases, and a miss stays one read of the disk.
 
@@ -22,12 +26,9 @@ use crate::compact::TopSizes;
 use crate::compact::depth::is_late_for_readers;
 use crate::state::attachment::Attachment;
 use crate::state::reader::Reader;
+use crate::state::view::View;
 use crate::tenant::Tenant;
 
-/// Images are not worth their cost unless each byte that they write ends this much use of a byte of
-/// memory. Without such a floor, a tenant that is too large to be imaged would have all the others
-/// imaged at every flush.
-const LEAST_WORTH: Duration = Duration::from_secs(4);
 /// Each review looks at every tenant.
 const REVIEW_PERIOD: Duration = Duration::from_millis(200);
 /// The disk is reviewed whenever this share of it has been flushed.
@@ -40,7 +41,7 @@ struct Holding {
     fixed_bytes: u64,
     /// What images would free.
     freed_bytes: u64,
-    /// The cost of those, if they are worth it.
+    /// The cost of those, if the log has paid for them.
     cost_bytes: Option<u64>,
 }
 
@@ -111,24 +112,33 @@ fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration
     attachment.imaged_at.lock().elapsed().mul_f64(freed_bytes as f64 / cost_bytes as f64)
 }
 
+/// What images would write, if they would free anything and cover half as much log. Tails are a
+/// measure of that log too, since deltas are compressed.
+fn paid_cost(attachment: &Attachment, view: &View, freed_bytes: u64) -> Option<u64> {
+    let top = view.index_load.top;
+    if freed_bytes == 0 || top.delta_bytes == 0 {
+        return None;
+    }
+    let cost = top.without(attachment.changed_ranges.unchanged_bytes(view)).image_cost_bytes();
+    (2 * top.delta_bytes.max(freed_bytes) >= cost).then_some(cost)
+}
+
 /// The tails of a tenant that nobody reads are simply evicted. Those that begin below the newest images
 /// are about to be folded, and do not count either.
 fn memory_of(attachment: &Attachment) -> Holding {
     let Reader { view, pages, traffic, .. } = &attachment.reader;
     let view = view.load();
     let counts = traffic.is_in_use() && pages.floor() >= view.newest_image;
-    let (freed_bytes, top) = (if counts { pages.tail_bytes() } else { 0 }, view.index_load.top);
-    let is_worth = top.delta_bytes > 0
-        && worth(attachment, freed_bytes, top.image_cost_bytes()) >= LEAST_WORTH;
-    Holding { fixed_bytes: 0, freed_bytes, cost_bytes: is_worth.then(|| top.image_cost_bytes()) }
+    let freed_bytes = if counts { pages.tail_bytes() } else { 0 };
+    Holding { fixed_bytes: 0, freed_bytes, cost_bytes: paid_cost(attachment, &view, freed_bytes) }
 }
 
-/// Images are worth their cost if they free half as much as they write.
 fn disk_of(attachment: &Attachment) -> Holding {
     if !attachment.reader.traffic.is_in_use() {
         return Holding::default();
     }
-    let top @ TopSizes { image_bytes, delta_bytes } = attachment.reader.view.load().index_load.top;
-    let cost_bytes = Some(top.image_cost_bytes()).filter(|&cost| 2 * delta_bytes >= cost);
+    let view = attachment.reader.view.load();
+    let TopSizes { image_bytes, delta_bytes } = view.index_load.top;
+    let cost_bytes = paid_cost(attachment, &view, delta_bytes);
     Holding { fixed_bytes: image_bytes, freed_bytes: delta_bytes, cost_bytes }
 }

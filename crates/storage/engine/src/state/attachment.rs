@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::compact::Demand;
 use crate::shared::context::Context;
 use crate::state::cancel_flag::CancelFlag;
+use crate::state::changed_ranges::ChangedRanges;
 use crate::state::damage::Damage;
 use crate::state::heat::Heat;
 use crate::state::layer_report::Leaving;
@@ -59,6 +60,7 @@ pub struct Attachment {
     /// Held while the inline run is being merged.
     pub merging_inline_run: tokio::sync::Mutex<()>,
     pub damage: Damage,
+    pub changed_ranges: ChangedRanges,
     /// Its draw from [`Config::compaction_depth`](crate::Config::compaction_depth).
     compaction_depth: usize,
     /// Whether the host wants the memory or the disk that new images would free.
@@ -121,6 +123,7 @@ impl Attachment {
             page_count: Mutex::default(),
             counting_pages: tokio::sync::Mutex::default(),
             heat: Heat::new(&index, &ended),
+            changed_ranges: ChangedRanges::new(index.durable().lsn),
             backlog_end: Mutex::new(index.durable().lsn),
             reader: Reader::new(context.clone(), index),
             writer: Writer::new(&context, committer, lease),
@@ -211,6 +214,7 @@ impl Attachment {
             depth: self.compaction_depth,
             wants_images: self.wants_images.load(Relaxed),
             excess_reads: self.reader.traffic.excess_reads(),
+            shared_bytes: self.changed_ranges.unchanged_bytes(&self.reader.view.load()),
         }
     }
 

@@ -2,6 +2,7 @@
 
 pub mod attachment;
 pub mod cancel_flag;
+pub mod changed_ranges;
 pub mod damage;
 pub mod depth_limits;
 pub mod drop_run;

@@ -169,6 +169,8 @@ async fn flush(
         let _turn = context.flush_turns.acquire().await;
         Box::pin(write(&attachment, &layer, tally, end)).await?
     };
+    let pages = layer.leaves().flat_map(|(_, pages)| pages);
+    Box::pin(attachment.changed_ranges.note(pages, end)).await;
     let further_layers = waiting.len().saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
     layer.charge_to(&context.retained_memory);

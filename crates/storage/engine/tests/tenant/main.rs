@@ -2,6 +2,7 @@
 //! `testing/traps.md` says which test guards against what.
 
 mod admission;
+mod amplification;
 mod audit;
 mod catching_up;
 mod changed_pages;

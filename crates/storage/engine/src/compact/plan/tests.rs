@@ -126,7 +126,7 @@ fn check(planner: impl Fn(&Stack) -> Option<Plan>, script: &str) {
 }
 
 const fn at_depth(depth: usize) -> Demand {
-    Demand { depth, wants_images: false, excess_reads: 0, tails_start: None }
+    Demand { depth, wants_images: false, excess_reads: 0, shared_bytes: 0, tails_start: None }
 }
 
 const SHALLOW: Demand = at_depth(LEAST_INPUTS);
@@ -196,6 +196,7 @@ fn a_top_that_is_not_deep_gets_images_only_once_they_pay() {
     // These reads have cost as much as 33 MB of compaction.
     let read = Demand { excess_reads: 2000, ..USUAL };
     check(read, "image([15M] 1M) \n [16M] 1M \n [900M] merge(2M*7) \n [900M] 2M*8");
+    check(Demand { shared_bytes: 885_000_000, ..read }, "image([900M] 1M) \n [901M] 1M");
 }
 
 #[test]

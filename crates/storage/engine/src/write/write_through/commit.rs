@@ -75,6 +75,7 @@ pub async fn collect_and_commit(
         uncut::cut_later(&attachment, &stratum);
     }
     Box::pin(forget_up_to(&attachment, last.end.lsn)).await?;
+    attachment.changed_ranges.note_all(last.end.lsn);
 
     let metrics = &attachment.context.metrics;
     metrics.flushes.inc();
