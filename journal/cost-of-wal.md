@@ -48,13 +48,17 @@ threads, so only the cores of ingest compare. With two threads for ingest, an ap
 | `real-steady`, 200 MB/s | 1.38, 1.45 | 1.27, 1.28 |
 
 So the soak gained nothing. Page faults are over half of the difference between its two profiles. In `real-steady`, the p99 of the
-WAL's lag was 170 and 517 ms before, and 627 and 2,029 ms after. We have not found the cause of that lag.
+WAL's lag was 170 and 517 ms before, and 627 and 2,029 ms after. Seven cores seem too few for
+that load, more so with fixed pools: one run of the later program on 14 cores had a lag of 13 ms.
+
+That run's five ingest threads took 1.64 cores for the work that two did in 1.28. We guess that more threads sleep more often and
+share more lines, but did not profile it. If so, fewer ingest threads would save more than any change above.
 
 ## What did not help an insertion
 
 One server drew a variant at random for each batch, so all had the same pages and the same neighbours. The cells are cycles of
 2.3 GHz for a record, in appends of 32 to 1,024 records. Two copies of the unchanged code agreed within four cycles.
-The commit "Keep the variants of insertion and of LZ4 that were measured" has the code.
+Commit `88d57308` has the code as a patch.
 
 | Variant | `real-steady` | `records` |
 |---|--:|--:|
