@@ -32,8 +32,8 @@ use crate::io::file_system::FileSystem;
 /// Reads that have waited this long for the disk are a backlog. A shorter queue is served in order, since
 /// newest first would starve reads whose clients are still waiting.
 const BACKLOG_MS: u64 = 2000;
-/// A read that is given up is dropped by its reader, and then costs nothing here.
-const NO_DEADLINE: Duration = Duration::from_secs(3600);
+/// Most reads have been given up after this long. They are then taken first, which costs the disk nothing.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// Two of these in flight take most of a device's bandwidth, and delay a read by about 0.1 ms.
 const PIECE_BYTES: usize = 128 << 10;
 const LARGEST_PIECE_BYTES: usize = 8 * PIECE_BYTES;
@@ -228,7 +228,7 @@ impl DiskQueue {
             let _counted = counted;
             work(turn);
         };
-        self.waiting_reads.lock().push(tenant, now, now + NO_DEADLINE, Box::new(read));
+        self.waiting_reads.lock().push(tenant, now, now + ABANDONED_AFTER, Box::new(read));
         let slot = ReadSlot(Some(self.turn(Lane::Reads)));
         self.files.run_read(runtime, Box::new(|| slot.run()));
     }
@@ -412,8 +412,8 @@ mod tests {
         assert_eq!(Vec::from_iter(starts.iter().take(3)), ["second", "other", "third"]);
     }
 
-    #[test]
-    fn in_a_backlog_on_the_pool_tenants_take_turns_and_their_newest_reads_go_first() {
+    /// The order in which four reads run, once they have waited for the pool's only thread.
+    fn order_after(wait: Duration) -> Vec<&'static str> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_all().start_paused(true).max_blocking_threads(1);
         runtime.build().unwrap().block_on(async {
@@ -425,10 +425,22 @@ mod tests {
                 let note = move |_: &mut Turn| started.send(name).unwrap();
                 queue.run_read(&Handle::current(), tenant.parse().unwrap(), note);
             }
-            tokio::time::advance(Duration::from_millis(BACKLOG_MS)).await;
+            tokio::time::advance(wait).await;
             drop(end);
-            assert_eq!(Vec::from_iter(starts.iter().take(4)), ["new", "other", "old", "oldest"]);
-        });
+            Vec::from_iter(starts.iter().take(4))
+        })
+    }
+
+    #[test]
+    fn in_a_backlog_on_the_pool_tenants_take_turns_and_their_newest_reads_go_first() {
+        assert_eq!(order_after(Duration::ZERO), ["oldest", "other", "old", "new"]);
+        let backlog = order_after(Duration::from_millis(BACKLOG_MS));
+        assert_eq!(backlog, ["new", "other", "old", "oldest"]);
+    }
+
+    #[test]
+    fn reads_that_have_been_given_up_do_not_pile_up_under_newer_ones() {
+        assert_eq!(order_after(ABANDONED_AFTER), ["oldest", "other", "old", "new"]);
     }
 
     #[tokio::test(start_paused = true)]
