@@ -56,6 +56,6 @@ of backups, 88 moves and 131 backups that were copied over the bucket. Of the te
 
 ## What remains
 
-Two clusters that were each made by `init` have the same keys, so the backup of an unrelated cluster is
-outside assumption A. A cluster that version 0.2.0 or earlier adopted has plain keys until it is adopted
+Two clusters that were each made by `init` have the same keys, so the backup of an unrelated cluster can
+still replace tenants. Beginning an era at every `init` would close that for new clusters. A cluster that version 0.2.0 or earlier adopted has plain keys until it is adopted
 once more. A bucket that loses both its labels and its newest record of eras falls back to the era before.
