@@ -197,6 +197,12 @@ impl Tenant {
         self.0.reader.traffic.take()
     }
 
+    /// Flips a bit in the base or the tail that memory has of `page`.
+    #[cfg(feature = "testing")]
+    pub fn damage_in_memory(&self, page: PageNo, is_base: bool) {
+        self.0.reader.pages.damage(page, is_base);
+    }
+
     /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
     pub fn has_cached(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
         let reader = &self.0.reader;

@@ -277,6 +277,20 @@ impl PageTable {
     }
 }
 
+#[cfg(any(test, feature = "testing"))]
+impl PageTable {
+    /// Flips a bit in the newest base or the newest tail of `page`, which must be in memory.
+    pub fn damage(&self, page: PageNo, is_base: bool) {
+        let mut leaves = self.lock(page);
+        let span = &mut entry_in(&mut leaves, &self.owner, page).expect("it has an entry").newest;
+        let base = span.base.as_mut().map(|base| &mut base.0);
+        let buffer = if is_base { base } else { span.tail.as_mut() }.expect("it is in memory");
+        let mut bytes = buffer.to_vec();
+        bytes[10] ^= 4;
+        *buffer = self.pool.arena.copy_of(&[&bytes]);
+    }
+}
+
 impl Drop for PageTable {
     /// Freeing a large table takes seconds, and the last to let go of it may be a read.
     fn drop(&mut self) {

@@ -474,15 +474,7 @@ fn a_base_or_a_tail_that_has_changed_in_memory_is_never_shown() {
     for is_base in [false, true] {
         let mut rig = Rig::new(1);
         rig.append(1, &[noise(1), add(1)]);
-        {
-            let mut leaves = rig.table.lock(PageNo(1));
-            let span = &mut leaves[0].get(PageNo(1)).unwrap().newest;
-            let base = span.base.as_mut().map(|base| &mut base.0);
-            let buffer = if is_base { base } else { span.tail.as_mut() }.unwrap();
-            let mut bytes = buffer.to_vec();
-            bytes[10] ^= 4;
-            *buffer = rig.pool.arena.copy_of(&[&bytes]);
-        }
+        rig.table.damage(PageNo(1), is_base);
         let refuse_damage = |it: tidewell_layer::Version| {
             assert!(!is_base && matches!(it.record, Record::PackedBase(_)))
         };

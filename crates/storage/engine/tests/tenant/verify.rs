@@ -96,3 +96,59 @@ fn a_server_that_verifies_its_reads_refuses_a_wrong_cached_page_whether_packed_o
         });
     }
 }
+
+#[test]
+fn a_page_that_is_damaged_in_memory_reaches_no_answer_flush_or_cut() {
+    for (is_base, user) in itertools::iproduct!([false, true], ["read", "flush", "cut"]) {
+        simulate(async {
+            let mut server = Server::new(Setup::manual());
+            let mut checked = Checked::create(&server, "a").await;
+            checked.fill(0..4).await;
+            checked.flush().await;
+            checked.fill([1]).await;
+            checked.touch([1]).await;
+            checked.tenant.damage_in_memory(PageNo(1), is_base);
+            match user {
+                "read" => {
+                    assert!(read(&checked.tenant, &[PageNo(1)], checked.tip()).await.is_err())
+                }
+                "flush" => assert!(checked.tenant.flush(Some(checked.end()), WAIT).await.is_err()),
+                _ => {
+                    let entries = checked.deltas([1; 120]);
+                    _ = checked.try_append(entries, WAIT).await;
+                    settle().await;
+                }
+            }
+            assert!(server.metric("wrong_cached_pages_total") > 0, "no {user} noticed");
+            assert_eq!(server.metric("inline_images_total"), 0);
+            server.wipe();
+            checked.reattach(&server).await;
+            checked.check_history().await;
+        });
+    }
+}
+
+#[test]
+fn a_page_that_is_damaged_in_memory_reaches_no_image() {
+    for is_base in [false, true] {
+        simulate(async {
+            let mut server = Server::new(Setup::manual().layers_of(256 << 10));
+            let mut checked = Checked::create(&server, "a").await;
+            checked.fill(0..PAGES).await;
+            checked.compact().await;
+            for round in 0..6 {
+                checked.check_at(checked.tip()).await;
+                checked.fill(10 * round..10 * round + 10).await;
+                checked.touch(0..PAGES).await;
+                checked.flush().await;
+            }
+            checked.tenant.damage_in_memory(PageNo(PAGES - 1), is_base);
+            server.host.pause_compaction(false);
+            settle().await;
+            assert!(server.metric("image_base_reads_total") > 0, "the job trusted its memory");
+            server.wipe();
+            checked.reattach(&server).await;
+            checked.check_history().await;
+        });
+    }
+}
