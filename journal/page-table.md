@@ -43,7 +43,26 @@ These were weighed by arithmetic. Only the chosen ones were built.
 
 ## What it gained
 
-FIGURES
+    cargo run --release -p tidewell-pages --example soak
+
+That times the table alone, on one thread and in 5 GB, with the soak's large tenants. In one run on a busy Xeon, an append
+took 342 to 372 ns a record, a flush 147 to 167 ns a record, and a read 1.3 to 1.4 µs. Eviction took 0.2 s for each second of load,
+and 6% of the reads missed. At the soak's rates, that is 1.4 cores in all.
+
+**In the whole server it has gained next to nothing so far.** These runs of the soak were cut to 150 s, and taken in turns on
+AMD EPYC, with the old division of the cores. No answer was wrong.
+
+| Three runs each | `4db144c2` | The page table |
+|---|---|---|
+| Failed reads, of 45 million | 5.5, 4.9, 1.8 million | 4.1, 8.2, 1.1 million |
+| Cores | 12.7, 12.3, 12.3 | 12.5, 12.4, 11.9 |
+| Of those: reads; ingest; upkeep | 6.5; 2.1 to 2.3; 2.2 to 2.5 | 5.7 to 6.2; 2.6 to 2.9; 1.7 to 2.3 |
+| Reads of the disk | 5.4 million | 5.8 to 6.1 million |
+| Cores withheld by the host | 0.23, 0.10, 0.03 | 0.64, 0.12, 0.03 |
+
+Both collapse after 45 to 60 s, when misses have grown from 27,000 to 45,000 a second beside 390 MB/s of writes. With the cache's
+directory in memory and [fixed pools](fixed-pools.md), a run of 90 s failed no read, and had a p99 of 0.45 ms on 11.6 cores. So the
+disk causes the collapse. The table does not yet ask less of it: flushes still write whole deltas, and the bases have no more memory.
 
 ## What it costs
 
@@ -56,6 +75,8 @@ FIGURES
 
 ## Wrong guesses
 
+- **That the structure would give most of the prototype's gain.** Read threads [fill whatever time they are given](elastic-read-threads.md),
+  and most of theirs is spent [outside the table](submitting-on-the-same-core.md#where-the-time-goes).
 - **That written pages could simply stay cached.** Tenants that nobody reads then pushed out the pages of those that are
   read. Their spans are freed after the flush, as before.
 - **That a memtable should be retired only once it is durable.** That kept WAL in memory twice during an outage of the store.
@@ -73,3 +94,4 @@ FIGURES
 
 `pages/src/tests.rs` compares random operations with a model that keeps every version. `loom` runs appends, flushes,
 trims, image jobs and evictions against each other on one page, with two preemptions. With three it took 381 s, and passed.
+`scripts/plant-races` plants four races, and it catches each. The feature `testing` lets a test flip a bit of a page in memory.
