@@ -14,7 +14,7 @@ use crate::shell::{Site, root};
 async fn version_1_of_the_layout_opens() {
     let rig = Rig::new(Site::new(1).await);
     let (scratch, archive) =
-        (rig.scratch.path(), root().join("testing/fixtures/postgres-1.tar.gz"));
+        (rig.scratch.path(), root().join("testing/fixtures/postgres/1.tar.gz"));
     let mut tar = Command::new("tar");
     outcome(tar.arg("-xzf").arg(archive).current_dir(scratch)).await.unwrap();
     let pages = fs::read_dir(scratch.join("pages")).unwrap().map(|file| {
