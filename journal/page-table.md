@@ -64,6 +64,9 @@ Both collapse after 45 to 60 s, when misses have grown from 27,000 to 45,000 a s
 directory in memory and [fixed pools](fixed-pools.md), a run of 90 s failed no read, and had a p99 of 0.45 ms on 11.6 cores. So the
 disk causes the collapse. The table does not yet ask less of it: flushes still write whole deltas, and the bases have no more memory.
 
+After 44 s of the soak on `dd4b3220`, the WAL had 1,441 MB of the server's 8,000, flushed tails 1,049, and the process itself 629.
+That left under 4,200 MB for bases, of about 7,400. Image jobs and cuts made only about 1% of the disk's reads.
+
 ## What it costs
 
 - A small record for a page that has no entry takes about 450 bytes until its flush, where a memtable took 55.
