@@ -358,6 +358,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A commit was listed with a later append's time](a-commit-had-a-later-appends-time.md)
 - [A committed table stayed "no such table"](sqlite-failed-prepare-kept-a-snapshot.md)
 - [A connection showed a wrong schema version after an outage](sqlite-showed-a-shifted-schema-version.md)
+- [SQLite said "no such table" of a table that existed](sqlite-denied-a-new-table.md) (partly open)
 - [A controller without records said that no tenant could be undeleted](a-controller-without-records-denied-deleted-tenants.md)
 - [A converted tenant hid the loss of its indexes](a-converted-tenant-hid-its-lost-indexes.md)
 - [A creation behind a deletion was a conflict](a-creation-behind-a-deletion-conflicted.md)

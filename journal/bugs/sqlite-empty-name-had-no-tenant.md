@@ -38,7 +38,25 @@ an `ATTACH` with a computed name. It always does so if `sqlite3_deserialize` has
 that record. To refuse every temporary database there would have broken the common `ATTACH ':memory:'`. The tests are
 `nor_is_such_a_name_attached_to_a_tenant` and `nor_to_a_database_that_has_replaced_a_tenant`.
 
+## Under a program's own authorizer
+
+A program that replaced the authorizer had no check. The VFS cannot help, since SQLite reads only its `szOsFile` for such a
+name. So the connection needs a second hook. Only the last of these was built.
+
+| Hook | Verdict |
+|---|---|
+| The commit hook | `sqlite3_commit_hook` returns the former context, which a driver may take for its own and free. |
+| The profile hook | It reads the clock twice for each statement, runs when the `ATTACH` has succeeded, and APSW lacks it. |
+| A progress handler | To see a short statement, it would have to run every few instructions. |
+| **A trace hook at each statement's start** | It can interrupt the statement before that has any effect. |
+
+The hook goes only into a vacant place. To learn that, the extension clears the hooks, and puts back any word of the connection
+that has changed. While the extension's authorizer is in force, the hook returns at once. Otherwise it looks at the name of an
+`ATTACH`, with its parameters filled in, and at the attached databases before each write. The test is
+`a_programs_own_authorizer_lets_no_commit_go_to_a_name_without_a_tenant`.
+
 ## What remains
 
-A program that has replaced the authorizer has no check, until it attaches a real tenant to a plain database. SQLite
+A program that has replaced both hooks has no check, until it attaches a real tenant to a plain database. Nor has a connection
+that is older than the extension, other than the one that loads it. SQLite
 calls no code of the extension for that `ATTACH`, nor for a commit that fits its cache. So nothing can refuse them.

@@ -44,7 +44,5 @@ A reset under any statement had been rejected, because SQLite defers it within a
 `SQLITE_DBSTATUS_SCHEMA_USED` is 0 exactly if the reset has happened. SQLite then notices by itself, from the schema's
 generation, that the statement must be prepared again. So the extension no longer reads a statement's text for this.
 
-The tests are `so_it_does_while_the_schema_is_writable` and
-`a_transaction_in_which_sqlite_cannot_forget_the_schema_fails_and_its_retry_does_not`. Such a transaction used to
-succeed. And if both histories have the same cookie, a statement that names a new table fails once with "no such
-table", because SQLite compares only the cookies after a failed prepare.
+That design is in commit `063a8e28`, and its test is `so_it_does_while_the_schema_is_writable`.
+[It denied new tables](sqlite-denied-a-new-table.md), and has been replaced.

@@ -140,9 +140,20 @@ impl Connection {
         Ok(self.database.snapshot.lsn())
     }
 
-    /// Whether SQLite may hold the schema of another history.
-    pub fn is_schema_in_doubt(&mut self) -> &mut bool {
-        &mut self.database.is_schema_in_doubt
+    /// Whether SQLite may hold the schema of another history, and not notice that by the cookie. It does
+    /// notice an empty file, whose cookie is 0.
+    pub fn is_cookie_in_doubt(&mut self) -> Result<bool, Failure> {
+        Ok(self.database.is_schema_in_doubt && self.file_bytes()? > 0)
+    }
+
+    /// To be called once SQLite has read the schema of the present history.
+    pub fn trust_cookie(&mut self) {
+        self.database.is_schema_in_doubt = false;
+    }
+
+    /// It takes effect at SQLite's next shared lock.
+    pub fn drop_cache_of_sqlite(&mut self) {
+        self.database.is_cache_stale = true;
     }
 
     pub fn is_exact(&self) -> bool {

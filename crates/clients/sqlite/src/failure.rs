@@ -17,7 +17,7 @@ pub enum Failure {
     MayBeExclusive,
     #[error(
         "the database's history could not be confirmed, so SQLite must read its schema again; \
-         query it while no other statement or transaction is open, or open it again"
+         query it while no other statement is running, or open it again"
     )]
     SchemaInDoubt,
     #[error("a transaction may change at most {0} pages")]

@@ -57,6 +57,23 @@ pub fn file_bytes(header: &Page) -> u64 {
 /// Where the header counts commits.
 pub const CHANGE_COUNTER: Range<usize> = 24..28;
 
+/// Where the header counts changes of the schema.
+const SCHEMA_COOKIE: Range<usize> = 40..44;
+
+pub fn shift_schema_cookie(header: &mut [u8], by: u32) {
+    if let Some(cookie) = header.get_mut(SCHEMA_COOKIE).and_then(|it| it.first_chunk_mut()) {
+        *cookie = u32::from_be_bytes(*cookie).wrapping_add(by).to_be_bytes();
+    }
+}
+
+/// Makes a zeroed `page` the first of a file of two, as far as SQLite looks when it takes a lock.
+pub fn write_decoy_header(page: &mut [u8], cookie: u32) {
+    let [_, low, high, _] = (page.len() as u32).to_le_bytes();
+    let fields = [low, high, 1, 1, 0, 64, 32, 32, 0, 0, 0, 0, 0, 0, 0, 2];
+    page.iter_mut().zip(SQLITE_MAGIC.iter().chain(&fields)).for_each(|(to, from)| *to = *from);
+    shift_schema_cookie(page, cookie);
+}
+
 /// Where the header says that the database is in WAL mode.
 pub const WAL_FLAGS: Range<usize> = 18..20;
 

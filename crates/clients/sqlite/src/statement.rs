@@ -11,13 +11,45 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
-/// Skips spaces and comments. The word is empty if anything else comes first.
+/// The statements that open a database by a name.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Opener {
+    Attach,
+    VacuumInto,
+}
+
+pub fn opener(mut sql: &[u8]) -> Option<Opener> {
+    match take_word(&mut sql) {
+        word if word.eq_ignore_ascii_case(b"attach") => Some(Opener::Attach),
+        word if word.eq_ignore_ascii_case(b"vacuum") => {
+            sql.windows(4).any(|it| it.eq_ignore_ascii_case(b"into")).then_some(Opener::VacuumInto)
+        }
+        _ => None,
+    }
+}
+
+/// The name in an `ATTACH`, if that is one string without quotes in it.
+pub fn attached_name(sql: &str) -> Option<&str> {
+    let mut rest = sql.as_bytes();
+    take_word(&mut rest);
+    if take_word(&mut rest).eq_ignore_ascii_case(b"database") {
+        take_word(&mut rest);
+    }
+    let (name, rest) = str::from_utf8(rest).ok()?.strip_prefix('\'')?.split_once('\'')?;
+    take_word(&mut rest.as_bytes()).eq_ignore_ascii_case(b"as").then_some(name)
+}
+
+/// Skips spaces, comments and empty statements. The word is empty if anything else comes first.
 fn take_word<'a>(sql: &mut &'a [u8]) -> &'a [u8] {
     loop {
         *sql = sql.trim_ascii_start();
         let end: &[u8] = match sql {
             [b'-', b'-', ..] => b"\n",
             [b'/', b'*', ..] => b"*/",
+            [b';', rest @ ..] => {
+                *sql = rest;
+                continue;
+            }
             _ => break,
         };
         let found = sql[2..].windows(end.len()).position(|it| it == end);
@@ -31,6 +63,19 @@ fn take_word<'a>(sql: &mut &'a [u8]) -> &'a [u8] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_plain_string_counts_as_the_name_in_an_attach() {
+        for sql in ["ATTACH 'a' AS b", "; /* c */ attach DATABASE'a'as 'b'"] {
+            assert_eq!(
+                (opener(sql.as_bytes()), attached_name(sql)),
+                (Some(Opener::Attach), Some("a"))
+            );
+        }
+        for sql in ["ATTACH 'a' || 'b' AS c", "ATTACH lower('a') AS b", "ATTACH 'a''b' AS c", ""] {
+            assert_eq!(attached_name(sql), None, "{sql}");
+        }
+    }
 
     #[test]
     fn only_a_conditional_change_of_the_schema_may_only_read() {

@@ -342,7 +342,7 @@ async fn so_it_does_while_the_schema_is_writable() {
 }
 
 #[tokio::test]
-async fn a_transaction_in_which_sqlite_cannot_forget_the_schema_fails_and_its_retry_does_not() {
+async fn so_it_does_in_a_transaction_that_has_written_another_database() {
     let (rig, mut author) = start().await;
     let earlier = rig.head_key("shop").await;
     author.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
@@ -355,15 +355,71 @@ async fn a_transaction_in_which_sqlite_cannot_forget_the_schema_fails_and_its_re
     let stored = rig.open("shop").await.ok(create).await;
 
     let transaction = "BEGIN; INSERT INTO log VALUES (1); PRAGMA shop.schema_version;";
-    writer.fails(transaction, "disk I/O error").await;
-    let why = writer.ok("PRAGMA shop.tidewell_error;").await;
-    assert!(why.contains("could not be confirmed"), "{why}");
     assert_eq!(writer.ok(transaction).await, stored);
     writer.fails("DELETE FROM notes;", "no such table").await;
     joiner.fails("SELECT * FROM one, notes;", "no such table").await;
     author.ok("VACUUM;").await;
     assert_eq!(author.ok("SELECT * FROM payments;").await, "500");
     author.checked_contents().await;
+}
+
+#[tokio::test]
+async fn a_survivors_first_statement_goes_by_the_new_schema() {
+    const NEW: &str = "SELECT * FROM payments;";
+    let (rig, mut author) = start().await;
+    let earlier = rig.head_key("shop").await;
+    author.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
+    let copy = rig.dir.path().join("copy.db");
+    let firsts = [
+        (false, NEW.to_owned()),
+        (false, format!("BEGIN; {NEW}")),
+        (false, format!("BEGIN IMMEDIATE; {NEW} COMMIT;")),
+        (false, format!(".backup {}\n{NEW}", copy.display())),
+        (true, NEW.to_owned()),
+        (true, format!("BEGIN; CREATE TABLE log(x); CREATE TEMP TABLE u(x); {NEW} DROP TABLE u;")),
+        (false, format!("BEGIN; CREATE TABLE notes(y); {NEW} ROLLBACK;")),
+    ];
+    let mut survivors = Vec::new();
+    for (is_attached, first) in firsts {
+        let mut survivor = rig.open("shop").await;
+        if is_attached {
+            survivor.ok(".open :memory:\nATTACH 'file:shop?vfs=tidewell' AS shop;").await;
+        }
+        survivor.ok("SELECT * FROM notes;").await;
+        survivors.push((first, survivor));
+    }
+    roll_back(&rig, earlier).await;
+    let create = "CREATE TABLE payments AS SELECT 500 AS x; PRAGMA schema_version;";
+    let stored = rig.open("shop").await.ok(create).await;
+    for (first, mut survivor) in survivors {
+        assert_eq!(survivor.ok(&first).await, "500", "{first}");
+        survivor.fails("SELECT * FROM notes;", "no such table").await;
+    }
+    assert_eq!(Shell::local(&copy).await.ok(NEW).await, "500");
+    assert_eq!(author.ok("PRAGMA schema_version;").await, stored);
+    author.checked_contents().await;
+}
+
+#[tokio::test]
+async fn a_connection_that_cannot_reach_its_tenant_does_not_deny_a_new_table() {
+    const NEW: &str = "SELECT * FROM payments;";
+    let (rig, mut author) = start().await;
+    let mut shell = rig.open("shop?timeout=2").await;
+    shell.ok(ROWS).await;
+    let mut exporter = rig.open("shop?timeout=2").await;
+    exporter.ok(ROWS).await;
+    author.ok("CREATE TABLE payments AS SELECT 500 AS x;").await;
+    rig.cluster.kill(Node::Server(0)).await;
+    shell.fails(NEW, "disk I/O error").await;
+    let copy = rig.dir.path().join("copy.db");
+    exporter.run(&format!(".backup {}", copy.display())).await.unwrap_err();
+    assert_eq!(copy.metadata().unwrap().len(), 0);
+    rig.restart(Node::Server(0)).await;
+    author.ok(ROWS).await;
+    for survivor in [&mut shell, &mut exporter] {
+        assert_eq!(survivor.ok(NEW).await, "500");
+        assert_eq!(survivor.checked_contents().await, author.checked_contents().await);
+    }
 }
 
 #[tokio::test]

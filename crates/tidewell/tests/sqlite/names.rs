@@ -122,3 +122,47 @@ print(*db.execute("SELECT * FROM u").fetchone())
 "#;
     assert_eq!(python::run(&Rig::for_sqlite(1).await, PROGRAM).await, "7");
 }
+
+#[tokio::test]
+async fn a_programs_own_authorizer_lets_no_commit_go_to_a_name_without_a_tenant() {
+    const PROGRAM: &str = r#"
+def outcome(main, authorizer, *statements):
+    db = loader if main is None else connect(main)
+    try:
+        for sql, *values in statements:
+            db.set_authorizer(authorizer)
+            db.execute(sql, values)
+    except sqlite3.DatabaseError as error:
+        return str(error)
+    return "done"
+
+CREATE = ["CREATE TABLE a.t(x)"]
+for authorizer in lambda *_: sqlite3.SQLITE_OK, None:
+    for main in None, ":memory:", "main.db", "file:rates?vfs=tidewell":
+        for start in "file:?", "file::memory:?", "file:shop?mode=memory&":
+            name = start + "vfs=tidewell"
+            attempts = [
+                [[f"ATTACH '{name}' AS a"]],
+                [["ATTACH ? AS a", name]],
+                [["VACUUM INTO ? || 'vfs=tidewell'", start]],
+            ]
+            if main:
+                computed = ["ATTACH ? || 'vfs=tidewell' AS a", start]
+                attempts += [[computed, CREATE], [computed, ["PRAGMA a.user_version=1"]]]
+            for attempt in attempts:
+                said = outcome(main, authorizer, *attempt)
+                assert said in ("interrupted", "not authorized", "authorization denied"), (main, attempt, said)
+    for main in ":memory:", "file:rates?vfs=tidewell":
+        for name in "", ":memory:", "file:shop?vfs=tidewell":
+            said = outcome(main, authorizer, ["ATTACH ? AS a", name], CREATE, ["DROP TABLE a.t"], ["VACUUM"])
+            assert said == "done", (main, name, said)
+"#;
+    python::run(&Rig::for_sqlite(1).await, PROGRAM).await;
+}
+
+#[tokio::test]
+async fn a_trace_hook_from_before_the_loading_stays() {
+    let mut shell = Shell::start("");
+    shell.ok(&format!(".trace stdout\n.load {}", extension().display())).await;
+    assert_eq!(shell.ok("SELECT 7;").await, "SELECT 7;\n7");
+}

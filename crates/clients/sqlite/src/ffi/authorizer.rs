@@ -35,6 +35,12 @@ struct Routines {
     places: OnceLock<Option<Places>>,
 }
 
+impl Routines {
+    fn is_ours(&self, authorizer: Authorizer) -> bool {
+        fn_addr_eq(authorizer, self.alone) || fn_addr_eq(authorizer, self.chained)
+    }
+}
+
 /// Which words of a connection hold its authorizer, and that one's context.
 type Places = [usize; 2];
 
@@ -131,6 +137,28 @@ pub unsafe fn install(library: Library, handle: *mut sqlite3) {
     }
 }
 
+pub fn is_in_force(connection: &Schema) -> bool {
+    // SAFETY: a `Schema` is of the connection that is calling.
+    unsafe {
+        Place::of(connection.library(), connection.handle())
+            .is_some_and(|(routines, place)| place.get().0.is_some_and(|it| routines.is_ours(it)))
+    }
+}
+
+/// Puts our authorizer back. Without an attached tenant nothing can own the copy of the program's, so its
+/// 40 bytes are never freed. That suits only a statement that is rare.
+///
+/// # Safety
+///
+/// No file of the connection is borrowed.
+pub unsafe fn restore_for_good(connection: &Schema) {
+    // SAFETY: as above.
+    unsafe {
+        connection.tenants().for_each(|tenant| file::restore_authorizer(&tenant));
+        restore(connection, &mut null_mut());
+    }
+}
+
 /// Tells whether our authorizer is in force, and otherwise tries to put it back. A program's own
 /// then goes to `kept`, which must be given to [`release`] before the connection ends.
 ///
@@ -143,9 +171,7 @@ pub unsafe fn restore(schema: &Schema, kept: &mut *mut Chained) -> bool {
     unsafe {
         let Some((routines, place)) = Place::of(schema.library(), handle) else { return false };
         match place.get() {
-            (Some(it), _) if fn_addr_eq(it, routines.alone) || fn_addr_eq(it, routines.chained) => {
-                return true;
-            }
+            (Some(it), _) if routines.is_ours(it) => return true,
             (Some(authorizer), context) => {
                 release(*kept);
                 *kept = Box::into_raw(Box::new(Chained { handle, place, authorizer, context }));
@@ -184,6 +210,34 @@ unsafe fn word(handle: *mut sqlite3, at: usize) -> *mut c_void {
     unsafe { handle.cast::<*mut c_void>().add(at).read_volatile() }
 }
 
+/// Tells whether `call` leaves the connection as it was, and otherwise undoes it.
+///
+/// # Safety
+///
+/// `handle` is null, or `library`'s connection that is calling. `call` only writes words of it.
+pub unsafe fn has_no_effect(library: Library, handle: *mut sqlite3, call: impl FnOnce()) -> bool {
+    let Some(routines) = ROUTINES.get(library).filter(|_| !handle.is_null()) else { return false };
+    // SAFETY: as above.
+    unsafe {
+        let before = words(routines, handle);
+        call();
+        let changed = before.into_iter().enumerate().filter(|&(at, old)| word(handle, at) != old);
+        changed.map(|(at, old)| handle.cast::<*mut c_void>().add(at).write_volatile(old)).count()
+            == 0
+    }
+}
+
+/// # Safety
+///
+/// `handle` is the connection that is calling.
+unsafe fn words(routines: &Routines, handle: *mut sqlite3) -> Vec<*mut c_void> {
+    // SAFETY: a connection is one allocation of SQLite's, and is in use by this thread.
+    unsafe {
+        let count = (routines.allocated_bytes)(handle.cast()) as usize / size_of::<*mut c_void>();
+        (0..count).map(|at| word(handle, at)).collect()
+    }
+}
+
 /// Sets two values that occur nowhere else, looks where they went, and puts back what was there.
 /// That expires the connection's statements. If they are not found, the connection is left denying
 /// everything, since it may have lost an authorizer that confined it.
@@ -195,14 +249,12 @@ unsafe fn find_places(
     extern "C" fn deny(_: *mut c_void, _: c_int, _: Text, _: Text, _: Text, _: Text) -> c_int {
         SQLITE_DENY
     }
-    // SAFETY: a connection is one allocation of SQLite's, and is in use by this thread. The word that
-    // receives an authorizer held one before, or null.
+    // SAFETY: the connection is calling. The word that receives an authorizer held one before, or null.
     unsafe {
-        let count = (routines.allocated_bytes)(handle.cast()) as usize / size_of::<*mut c_void>();
-        let before = Vec::from_iter((0..count).map(|at| word(handle, at)));
+        let before = words(routines, handle);
         let (probe, mark) = (deny as Authorizer, ptr::from_ref(routines).cast_mut().cast());
         (routines.set)(handle, Some(probe), mark);
-        let place_of = |new| (0..count).find(|&at| word(handle, at) == new);
+        let place_of = |new| (0..before.len()).find(|&at| word(handle, at) == new);
         let Some((first, second)) = place_of(probe as *mut c_void).zip(place_of(mark)) else {
             host::log(library, SQLITE_AUTH, UNKNOWN_LAYOUT);
             return None;
@@ -264,9 +316,7 @@ unsafe extern "C" fn authorize<const LIBRARY: usize>(
         let lacks_tenant = match action {
             // An `ATTACH` shows only a literal name. Any other is caught as its database is first used.
             SQLITE_ATTACH if name.is_null() => {
-                connection().iter().flat_map(Schema::tenants).take(1).for_each(|first| {
-                    file::note_computed_name(first.file());
-                });
+                connection().inspect(|it| file::note_computed_name(it));
                 false
             }
             SQLITE_ATTACH => host::text(name).is_some_and(|it| leads_to_no_tenant(&it)),

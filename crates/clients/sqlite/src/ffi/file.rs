@@ -15,14 +15,17 @@ use super::library::Library;
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
-use super::{authorizer, host, locking_mode, pragma, schema_reset, statement_hook, super_journal};
+use super::schema_check::{self, Disguise};
+use super::{
+    authorizer, guard_connection, host, locking_mode, pragma, statement_hook, super_journal,
+};
 use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
 
 /// Our own operations for `xFileControl`. SQLite reserves the numbers below 100.
 const FCNTL_RESET_LOCKING_MODE: c_int = 0x7477_0001;
-const FCNTL_FORGET_SCHEMAS: c_int = 0x7477_0002;
+const FCNTL_RELOAD_SCHEMAS: c_int = 0x7477_0002;
 
 #[repr(C)]
 pub struct File {
@@ -34,6 +37,8 @@ pub struct File {
     /// The locking mode may have changed unseen, and has not been reset since.
     may_be_exclusive: bool,
     is_locked: bool,
+    /// While this is set, SQLite's locks do not reach the connection.
+    disguise: Option<Disguise>,
     /// The connection has prepared an `ATTACH` whose name is no literal. Only a main database's counts.
     has_seen_computed_name: bool,
     /// The program's own authorizer, if this file has put ours in its place, or else null.
@@ -55,6 +60,7 @@ impl File {
             handle: null(),
             may_be_exclusive: true,
             is_locked: false,
+            disguise: None,
             has_seen_computed_name: false,
             chained: null_mut(),
         };
@@ -125,15 +131,10 @@ pub unsafe fn restore_authorizer(tenant: &Schema) {
 
 /// # Safety
 ///
-/// `file` is a tenant's that is open, and is not borrowed. So it is for the next three functions.
+/// `file` is a tenant's that is open, and is not borrowed. So it is for the next two functions.
 pub unsafe fn doubt_mode(file: *mut sqlite3_file) {
     // SAFETY: as above.
     unsafe { (*file.cast::<File>()).may_be_exclusive = true };
-}
-
-pub unsafe fn note_computed_name(file: *mut sqlite3_file) {
-    // SAFETY: as above.
-    unsafe { (*file.cast::<File>()).has_seen_computed_name = true };
 }
 
 pub unsafe fn has_seen_computed_name(file: *mut sqlite3_file) -> bool {
@@ -142,31 +143,66 @@ pub unsafe fn has_seen_computed_name(file: *mut sqlite3_file) -> bool {
 }
 
 /// Does between statements what a lock would otherwise have to do, or be refused for.
-pub unsafe fn settle_doubts(file: *mut sqlite3_file) {
+pub unsafe fn settle_mode(file: *mut sqlite3_file) {
     // SAFETY: as above.
     unsafe {
         if (*file.cast::<File>()).may_be_exclusive {
             _ = keep_normal_mode(file);
         }
-        forget_schema_in_doubt(file);
     }
 }
 
-/// Tells whether SQLite now holds no schema that may belong to another history.
-unsafe fn forget_schema_in_doubt(file: *mut sqlite3_file) -> bool {
+/// # Safety
+///
+/// No file of the connection is borrowed.
+pub unsafe fn note_computed_name(connection: &Schema) {
+    if let Some(first) = connection.tenants().next() {
+        // SAFETY: as above.
+        unsafe { (*first.file().cast::<File>()).has_seen_computed_name = true };
+    }
+}
+
+/// For a shared lock that is being granted. Tells whether SQLite will now use no schema of another history.
+unsafe fn settle_schema(schema: &Schema) -> bool {
+    let (file, own) = (schema.file(), schema.file().cast::<File>());
     // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
     unsafe {
-        let own = file.cast::<File>();
-        if (*own).guarded.call(SQLITE_IOERR_LOCK, |it| Ok(*it.is_schema_in_doubt())) != Ok(true) {
-            return true;
+        match (*own).guarded.call(SQLITE_IOERR_LOCK, Connection::is_cookie_in_doubt) {
+            Ok(true) => {}
+            outcome => return outcome.is_ok(),
         }
-        let remains =
-            schema(file).is_some_and(|it| it.control_own_file(FCNTL_FORGET_SCHEMAS).is_err());
-        _ = (*own).guarded.call(SQLITE_IOERR_LOCK, |connection| {
-            *connection.is_schema_in_doubt() = remains;
-            Ok(())
+        if !is_reading_a_schema(file) {
+            set_disguise(file, Some(Disguise::shifted()));
+            let is_checked = schema.control_own_file(FCNTL_RELOAD_SCHEMAS).is_ok();
+            // Within a virtual table's constructor, SQLite defers the reload.
+            let has_reloaded =
+                matches!((*own).disguise, Some(Disguise::Shifted { has_reloaded: true, .. }));
+            set_disguise(file, None);
+            if !is_checked || !has_reloaded {
+                return false;
+            }
+        }
+        let code = with(file, SQLITE_IOERR_LOCK, |connection| {
+            connection.trust_cookie();
+            Ok(SQLITE_OK)
         });
-        !remains
+        code == SQLITE_OK
+    }
+}
+
+unsafe fn is_reading_a_schema(file: *mut sqlite3_file) -> bool {
+    // SAFETY: see the top.
+    unsafe { schema(file).is_some_and(|it| it.is_reading_a_schema() == Ok(true)) }
+}
+
+unsafe fn set_disguise(file: *mut sqlite3_file, disguise: Option<Disguise>) {
+    // SAFETY: see the top.
+    unsafe {
+        (*file.cast::<File>()).disguise = disguise;
+        with(file, SQLITE_IOERR_LOCK, |connection| {
+            connection.drop_cache_of_sqlite();
+            Ok(SQLITE_OK)
+        });
     }
 }
 
@@ -257,12 +293,17 @@ unsafe extern "C" fn read(
     // SAFETY: see the top.
     unsafe {
         let buffer = zeroed(buffer, length);
-        let schema = schema(file);
+        let (schema, disguise) = (schema(file), (*file.cast::<File>()).disguise);
+        if let Some(Disguise::Decoy { cookie, code }) = disguise {
+            let is_header = schema_check::read_decoy(buffer, offset as u64, cookie);
+            return if is_header { SQLITE_OK } else { code };
+        }
         with(file, SQLITE_IOERR_READ, |connection| {
             if let Some(schema) = schema.filter(|_| connection.take_large_reads()) {
                 _ = schema.move_journals_to_files();
             }
             let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
+            disguise.inspect(|it| it.shift(buffer, offset as u64));
             Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
         })
     }
@@ -301,6 +342,10 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, bytes: sqlite3_int64) -> 
 unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        if let Some(Disguise::Decoy { .. }) = (*file.cast::<File>()).disguise {
+            *bytes = schema_check::DECOY_BYTES;
+            return SQLITE_OK;
+        }
         with(file, SQLITE_IOERR_FSTAT, |connection| {
             *bytes = connection.file_bytes()? as sqlite3_int64;
             Ok(SQLITE_OK)
@@ -311,6 +356,16 @@ unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int6
 unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        match (*file.cast::<File>()).disguise {
+            Some(Disguise::Decoy { code, .. }) => return code,
+            Some(Disguise::Shifted { by, has_reloaded }) if level == SQLITE_LOCK_SHARED => {
+                let has_reloaded = has_reloaded || is_reading_a_schema(file);
+                (*file.cast::<File>()).disguise = Some(Disguise::Shifted { by, has_reloaded });
+                return SQLITE_OK;
+            }
+            Some(Disguise::Shifted { .. }) => return SQLITE_IOERR_LOCK,
+            None => {}
+        }
         // A commit asks for this level in every database before it syncs any. Once it has synced
         // one, it is too late to say "busy".
         let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
@@ -343,21 +398,46 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         if is_hopeless {
             let_other_writers_pass(file);
         }
-        if (code, level) == (SQLITE_OK, SQLITE_LOCK_SHARED) {
-            (*file.cast::<File>()).is_locked = true;
-            schema(file).filter(|it| !it.is_main()).inspect(statement_hook::install);
-            if !forget_schema_in_doubt(file) {
-                unlock(file, SQLITE_LOCK_NONE);
-                return with(file, SQLITE_IOERR_LOCK, |_| Err(Failure::SchemaInDoubt));
-            }
+        let (SQLITE_LOCK_SHARED, Some(schema)) = (level, schema(file)) else { return code };
+        match code {
+            SQLITE_OK => on_shared_lock(&schema),
+            SQLITE_BUSY => code,
+            _ => match schema_check::decoy_for(&schema, code) {
+                None => schema_check::code_of_refusal(&schema, code),
+                decoy => {
+                    set_disguise(file, decoy);
+                    SQLITE_OK
+                }
+            },
         }
-        code
+    }
+}
+
+unsafe fn on_shared_lock(schema: &Schema) -> c_int {
+    let file = schema.file();
+    // SAFETY: see the top.
+    unsafe {
+        (*file.cast::<File>()).is_locked = true;
+        if !schema.is_main() {
+            statement_hook::install(schema);
+        }
+        if settle_schema(schema) {
+            return SQLITE_OK;
+        }
+        unlock(file, SQLITE_LOCK_NONE);
+        let code = with(file, SQLITE_IOERR_LOCK, |_| Err(Failure::SchemaInDoubt));
+        schema_check::code_of_refusal(schema, code)
     }
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        match (*file.cast::<File>()).disguise {
+            Some(Disguise::Decoy { .. }) => set_disguise(file, None),
+            Some(Disguise::Shifted { .. }) => return SQLITE_OK,
+            None => {}
+        }
         if level == SQLITE_LOCK_NONE {
             (*file.cast::<File>()).is_locked = false;
         }
@@ -394,14 +474,14 @@ unsafe extern "C" fn file_control(
                 (*file.cast::<File>()).handle = argument.cast();
                 if let Some(schema) = schema(file).filter(Schema::is_being_attached) {
                     // The connection may be older than the extension.
-                    authorizer::install(schema.library(), *argument.cast());
+                    guard_connection(schema.library(), *argument.cast());
                     // SQLite ignores an error here, but the first lock checks the mode again.
                     _ = locking_mode::end_exclusive_default(&schema);
                 }
                 SQLITE_OK
             }
             FCNTL_RESET_LOCKING_MODE => on_reset_of_mode(file).err().unwrap_or(SQLITE_OK),
-            FCNTL_FORGET_SCHEMAS => match schema(file).as_ref().map(schema_reset::forget_schemas) {
+            FCNTL_RELOAD_SCHEMAS => match schema(file).as_ref().map(schema_check::reload) {
                 Some(false) => SQLITE_ERROR,
                 _ => SQLITE_OK,
             },

@@ -19,7 +19,8 @@ mod methods;
 mod pragma;
 mod process;
 mod schema;
-mod schema_reset;
+mod schema_check;
+mod start_hook;
 mod statement_hook;
 mod super_journal;
 mod unparsed_uri;
@@ -83,10 +84,23 @@ unsafe extern "C" fn sqlite3_extension_init(
         };
         let code = register(library, api).unwrap_or(SQLITE_ERROR);
         if code == SQLITE_OK_LOAD_PERMANENTLY {
-            authorizer::install(library, connection);
+            guard_connection(library, connection);
         }
         code
     })
+}
+
+/// Sets the two hooks that see what SQLite does without calling the VFS, where their places are vacant.
+///
+/// # Safety
+///
+/// `handle` is null, or `library`'s connection that is calling.
+unsafe fn guard_connection(library: Library, handle: *mut sqlite3) {
+    // SAFETY: as above.
+    unsafe {
+        authorizer::install(library, handle);
+        start_hook::install(library, handle);
+    }
 }
 
 /// # Safety
@@ -99,6 +113,7 @@ unsafe fn register(library: Library, api: *const sqlite3_api_routines) -> Option
         host::remember(library, api)?;
         schema::remember(library, api)?;
         authorizer::remember(library, api);
+        start_hook::remember(library, api);
         if !find(VFS_NAME.as_ptr()).is_null() {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }

@@ -37,6 +37,7 @@ struct Routines {
     sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> Text,
     next_stmt: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
     stmt_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    data_count: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
@@ -73,6 +74,7 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
             sql: (*api).sql?,
             next_stmt: (*api).next_stmt?,
             stmt_busy: (*api).stmt_busy?,
+            data_count: (*api).data_count?,
             stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
             db_readonly: (*api).db_readonly?,
@@ -150,11 +152,6 @@ impl Schema {
         code != SQLITE_OK || bytes != 0
     }
 
-    /// Whether the transaction has written any of the connection's databases.
-    pub fn has_written(&self) -> bool {
-        self.names().any(|name| self.is_written(name))
-    }
-
     pub fn is_between_transactions(&self) -> bool {
         // SAFETY: see `new`.
         unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
@@ -187,14 +184,30 @@ impl Schema {
 
     /// Whether a statement is running, and `holds` for each. That gets its text, and whether it only reads.
     fn every_running_statement(&self, holds: impl Fn(&[u8], bool) -> bool) -> bool {
-        let Routines { stmt_readonly, sql, .. } = self.routines;
-        let mut running = self.running_statements().peekable();
-        // SAFETY: see `new`. A statement's text is null or a C string.
+        // SAFETY: they are the connection's.
+        let mut running =
+            self.running_statements().map(|it| unsafe { self.describe(it) }).peekable();
+        running.peek().is_some() && running.all(|(sql, is_query)| holds(sql, is_query))
+    }
+
+    /// A statement's text, and whether it only reads.
+    ///
+    /// # Safety
+    ///
+    /// `statement` is one of the connection's.
+    pub unsafe fn describe(&self, statement: *mut sqlite3_stmt) -> (&[u8], bool) {
+        // SAFETY: as above. A statement's text is null or a C string.
         unsafe {
-            let text = |text: Text| if text.is_null() { c"" } else { CStr::from_ptr(text) };
-            running.peek().is_some()
-                && running.all(|it| holds(text(sql(it)).to_bytes(), stmt_readonly(it) != 0))
+            let text = (self.routines.sql)(statement);
+            let text = if text.is_null() { c"" } else { CStr::from_ptr(text) };
+            (text.to_bytes(), (self.routines.stmt_readonly)(statement) != 0)
         }
+    }
+
+    /// Whether a running statement has no row. One that has a row has taken all of its locks.
+    pub fn is_beginning_a_statement(&self) -> bool {
+        // SAFETY: see `new`.
+        self.running_statements().any(|it| unsafe { (self.routines.data_count)(it) } == 0)
     }
 
     pub fn running_statements(&self) -> impl Iterator<Item = *mut sqlite3_stmt> {
@@ -298,6 +311,11 @@ impl Schema {
         }
     }
 
+    /// The same for any attached database.
+    pub fn may_have_asked_for_any_tenant_in_vain(&self) -> bool {
+        self.names().skip(2).any(|name| self.may_have_asked_for_a_tenant_in_vain(name))
+    }
+
     /// Whether the open transaction has a journal, as is assumed without a name.
     pub fn has_journal(&self) -> bool {
         let Some(name) = self.name() else { return true };
@@ -353,14 +371,20 @@ impl Schema {
     /// Whether SQLite is loading a schema. A pragma that names a database then fails, and writes
     /// "corrupt database" to the error log. The only harmless sign is that statements keep no text.
     pub fn is_reading_a_schema(&self) -> Result<bool, c_int> {
-        let sql = c"PRAGMA locking_mode".as_ptr();
+        self.prepare_only(c"PRAGMA locking_mode").map(|has_text| !has_text)
+    }
+
+    /// Prepares a statement, and tells whether SQLite has kept its text. As for [`Schema::run_pragma`],
+    /// nothing of the file may be borrowed.
+    pub fn prepare_only(&self, sql: &CStr) -> Result<bool, c_int> {
+        let sql = sql.as_ptr();
         let mut statement = null_mut();
         // SAFETY: see `new`. The last two routines accept a statement that is null.
         unsafe {
             let code = (self.routines.prepare)(self.handle, sql, -1, &mut statement, null_mut());
             let has_text = !(self.routines.sql)(statement).is_null();
             (self.routines.finalize)(statement);
-            checked(code).map(|()| !has_text)
+            checked(code).map(|()| has_text)
         }
     }
 

@@ -37,7 +37,7 @@ unsafe extern "C" fn after_statement<const LIBRARY: usize>(
         // No hook follows the closing of a cursor, which comes after this call, or a failed prepare.
         connection.tenants().for_each(|tenant| file::restore_authorizer(&tenant));
         for tenant in connection.tenants() {
-            file::settle_doubts(tenant.file());
+            file::settle_mode(tenant.file());
             if file::is_locked(tenant.file()) && !tenant.has_transaction() {
                 // SQLite unlocks as this read ends. If it is cancelled, the next statement repeats it.
                 _ = tenant.set_normal_mode().and_then(|()| tenant.run_pragma("schema_version"));

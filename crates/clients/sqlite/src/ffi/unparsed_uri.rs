@@ -15,7 +15,7 @@ use libsqlite3_sys::*;
 use super::library::{Library, PerLibrary, instance};
 use super::methods::{method_table, sync, zeroed};
 use super::schema::Schema;
-use super::{VFS_NAME, authorizer, guard, host};
+use super::{VFS_NAME, guard, guard_connection, host};
 
 const COMPLAINT: &str = "this name asks for vfs=tidewell, but SQLite took it for a local file; \
     turn URIs on, with uri=True in Python or SQLITE_USE_URI=1 for better-sqlite3";
@@ -128,7 +128,7 @@ unsafe extern "C" fn check<const LIBRARY: usize>(
         {
             NO_TENANT
         } else {
-            authorizer::install(Library(LIBRARY), connection);
+            guard_connection(Library(LIBRARY), connection);
             return SQLITE_OK;
         };
         *message = host::string(Library(LIBRARY), complaint);
