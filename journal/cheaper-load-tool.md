@@ -72,6 +72,22 @@ The price is slack. A thread that is 70 to 80% busy adds 10 to 50 µs to the med
 The full loads were not run, for lack of 32 idle cores. By the same rule the soak gets four reading threads in place of
 eight, so it should take about 6 cores and not 10.5. All of the rows still get eight threads, each about half busy.
 
+## Shared threads lost as the default
+
+The tool of `7df73c89` shared threads by that rule, and it was wrong too often. Half of the soak had a p99 of 190 ms because
+the tool was late. At 80% of the soak, on 20 cores, its lateness grew from the fifth second on, before any read had been
+retried, until it reached the reads' deadline of 10 s.
+
+The rule left too little slack. It filled a thread to 80%, by the best of five timings of 20 ms on an idle machine, while
+single pairs of cores differed by more than half. A thread that full needs four seconds to make up for one that it lost,
+and never does if a request has become a quarter dearer. A late read also asks for an older position than the workload
+means, which makes the server's work harder.
+
+So each client has a thread again, and the timing over loopback is gone. `--read-threads` still shares them on request.
+With eight threads on 32 cores of an AMD EPYC, the whole soak took 10.3 cores in the tool and 1.8 in the emulator, and the
+tool was late by 0.27 ms at the p99 although the server collapsed. The rows took 11.4 and 1.1. Both fit beside a server of
+16 cores. In that run of the rows the tool was 47 ms late, while the server was failing a seventh of the reads.
+
 ## What lost
 
 - **Two threads for the writers,** with the same eight clients, took 1.0 cores in place of 1.6, and 1.15 in place of 1.37.

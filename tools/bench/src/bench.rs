@@ -71,7 +71,7 @@ pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> 
 }
 
 fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Results, Error> {
-    let cores = Cores::of_this_machine(&workload, own.read_threads).map_err(Error::System)?;
+    let cores = Cores::of_this_machine(&workload, own.read_threads);
     let plan = Plan::new(workload);
     let data_parent = own.data_dir.clone().unwrap_or_else(default_data_parent);
     let store_parent = find_room(&plan, &data_parent, own.store_dir.as_deref())?;

@@ -1,10 +1,9 @@
 //! Which cores go to the servers, to the threads that read, and to everything else.
 
-use std::{fs, io};
+use std::fs;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::loopback::request_cost_s;
 use crate::workload::Workload;
 
 /// The reads come from one client for each so many queries or reads a second, whichever thread runs
@@ -13,10 +12,6 @@ const QUERIES_A_CLIENT: f64 = 30_000.0;
 const READS_A_CLIENT: f64 = 75_000.0;
 /// How many TLS clients of single tenants a thread can reconnect in a second.
 const RECONNECTIONS_A_THREAD: f64 = 1000.0;
-/// How many clients at those rates share a thread, which they keep about 80% busy. It is then late by
-/// 0.1 ms at the p99. Where a request over loopback costs more than this, fewer share it.
-const CLIENTS_A_THREAD: f64 = 3.0;
-const REQUEST_COST_S: f64 = 14e-6;
 const MOST_WRITERS: usize = 8;
 
 /// An empty list of cores means any.
@@ -34,8 +29,12 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Shares out the cores that this process may use. `read_threads` replaces the tool's own choice.
-    pub fn of_this_machine(workload: &Workload, read_threads: Option<usize>) -> io::Result<Cores> {
+    /// Shares out the cores that this process may use.
+    ///
+    /// Each client gets a thread, unless `read_threads` is fewer. Sharing saves a core for each thread
+    /// that it spares, but such threads can fall behind for good (journal/cheaper-load-tool.md). It
+    /// suits a machine that is short of cores.
+    pub fn of_this_machine(workload: &Workload, read_threads: Option<usize>) -> Cores {
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
         // The threads of one physical core stay together, or the tool would share the server's.
@@ -45,17 +44,13 @@ impl Cores {
             siblings.trim().split([',', '-']).next().and_then(|first| first.parse::<usize>().ok())
         });
         let mut cores = Cores::share(workload, &cpus);
-        let threads = match read_threads {
-            Some(threads) => threads,
-            // A thread that has no core of its own sleeps when it is idle, so it wastes none.
-            None if cores.pinned() && cores.read_clients > 1 => {
-                threads_wanted(workload, cores.read_clients, request_cost_s(&cpus)?)
-            }
-            None => cores.read_clients,
-        };
-        let spare = cores.readers.drain(threads.min(cores.read_clients)..);
-        cores.others.extend(spare.flatten());
-        Ok(cores)
+        cores.keep_read_threads(read_threads.unwrap_or(cores.read_clients));
+        cores
+    }
+
+    fn keep_read_threads(&mut self, threads: usize) {
+        let spare = self.readers.drain(threads.min(self.read_clients)..);
+        self.others.extend(spare.flatten());
     }
 
     /// For a machine that has only the tool on it, perhaps more than once.
@@ -114,17 +109,6 @@ fn read_clients(workload: &Workload, most: usize) -> usize {
     (clients_wanted(workload).ceil() as usize).clamp(1, most.max(1))
 }
 
-/// How many threads run that many clients. Each polls all the time, and so takes a whole core.
-fn threads_wanted(workload: &Workload, clients: usize, request_cost_s: f64) -> usize {
-    // After a fault, the backlog must go out as fast as the server takes it.
-    if !workload.events.is_empty() || workload.cluster.tls_clients {
-        return clients;
-    }
-    let capacity = CLIENTS_A_THREAD * (REQUEST_COST_S / request_cost_s).min(1.0);
-    let sharing = (capacity * clients as f64 / clients_wanted(workload)) as usize;
-    clients.div_ceil(sharing.max(1))
-}
-
 fn clients_wanted(workload: &Workload) -> f64 {
     let load = |queries: f64, reads: f64| queries / QUERIES_A_CLIENT + reads / READS_A_CLIENT;
     let of_phases = workload.phases.iter().map(|phase| {
@@ -153,12 +137,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_soak_has_eight_clients_whose_threads_depend_on_the_machines_speed() {
+    fn the_soak_has_eight_clients_however_few_threads_run_them() {
         let soak = include_str!("../../../../bench/workloads/soak.toml");
         let soak = Workload::parse(soak).unwrap();
-        let cores = Cores::share(&soak, &Vec::from_iter(0..32));
-        assert_eq!((cores.read_clients, cores.writers), (8, 8));
-        assert_eq!([5e-6, 15e-6, 25e-6].map(|cost_s| threads_wanted(&soak, 8, cost_s)), [4, 4, 8]);
+        let mut cores = Cores::share(&soak, &Vec::from_iter(0..32));
+        let counts = |it: &Cores| [it.read_clients, it.readers.len(), it.writers, it.others.len()];
+        assert_eq!(counts(&cores), [8, 8, 8, 8]);
+        cores.keep_read_threads(3);
+        assert_eq!(counts(&cores), [8, 3, 8, 13]);
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! The machine that a run borrows: its cores, its room, and the directories that it must give back.
 
 mod cores;
-mod loopback;
 mod room;
 mod scratch;
 mod throttle;
