@@ -11,8 +11,9 @@
 //! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
 //! such cuts to the job, when it has more of them than fit one time slice.
 //!
-//! A cut that needs a file is left to the job too. If the page needs another before that one is made,
-//! it is [overdue](OverdueCuts), and the append waits for it. So log cannot outrun its cuts.
+//! A cut that needs a file is left to the job too, and so are the page's later cuts until its base has
+//! arrived. The append does not wait for those, since a slow disk must not hold the WAL back. Only when
+//! a read of the page would take more than a time slice is a cut [overdue](OverdueCuts).
 //!
 //! The records of a chain are in the page table. So a cut reads nothing if its base is there too, and
 //! otherwise one block.
@@ -31,9 +32,8 @@ use crate::compact::depth::COSTLY_DEPTH;
 use crate::memtable::Memtable;
 use crate::read::{PageRead, ReadError};
 use crate::shared::config::Config;
-use crate::shared::time_slice::TimeSlice;
+use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::state::attachment::Attachment;
-use crate::state::depth_limits::MAX_CHAIN;
 use crate::state::reader::Reader;
 use crate::state::view::View;
 use crate::write::verify::{cached_page, check_cached_page};
@@ -50,7 +50,7 @@ const OVERDUE_LIMIT: Duration = Duration::from_millis(250);
 /// If that was not enough, no append of its tenant waits for this long, so an outage costs little log.
 const PAUSE_AFTER_LIMIT: Duration = Duration::from_millis(2250);
 
-/// The cuts of an append whose pages still lack the cut before. They have been left to the job too.
+/// The cuts of an append whose pages have outrun the job by thousands of records. The job has them too.
 #[derive(Default)]
 #[must_use]
 pub struct OverdueCuts(BTreeMap<PageNo, Vec<Lsn>>);
@@ -131,7 +131,7 @@ fn cut_or_defer(
     }
     layer.defer_cut(page, lsn);
     attachment.wake.inline_images.notify_one();
-    if is_behind || attachment.reader.pages.chain_records(page, lsn) > MAX_CHAIN {
+    if is_behind || attachment.reader.pages.chain_records(page, lsn) > RECORDS_PER_SLICE {
         overdue.0.entry(page).or_default().push(lsn);
     }
 }

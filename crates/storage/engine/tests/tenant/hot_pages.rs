@@ -85,6 +85,22 @@ fn log_does_not_outrun_the_cuts_of_a_page_whose_base_is_only_in_the_store() {
 }
 
 #[test]
+fn appends_do_not_wait_for_the_base_of_a_page_that_is_a_few_cuts_behind() {
+    simulate(async {
+        let (server, mut checked) = with_a_saved_base().await;
+        checked.tenant.evict().await;
+        let (reads, began) = (server.bucket.hold(is_layer_read), Instant::now());
+        for records in [200, 200, 1200] {
+            checked.touch(vec![HOT; records]).await;
+        }
+        assert!(began.elapsed().is_zero(), "{:?}", began.elapsed());
+        reads.release();
+        sleep(SECOND).await;
+        assert_short_chains(&server, &checked).await;
+    });
+}
+
+#[test]
 fn cuts_that_cannot_be_made_hold_the_log_back_only_briefly() {
     simulate(async {
         let (server, mut checked) = with_a_saved_base().await;
