@@ -32,6 +32,8 @@ const TURNOVERS_PER_HALF_LIFE: f32 = 16.0;
 const BYTES_PER_READ: f32 = 4096.0;
 /// An entry that holds nothing spares no read, but it remembers its page's. It counts as sparing this share.
 const REMEMBERED_WORTH: f32 = 1.0 / 16.0;
+/// A base that a later one has replaced serves only late reads and image jobs. It spares this share.
+const REPLACED_WORTH: f32 = 1.0 / 32.0;
 /// One call looks at about this many entries, which takes a millisecond or two.
 const STEPS_PER_CALL: usize = 64 << 10;
 /// It measures the pool again after this many, or after a small part of a small pool.
@@ -139,7 +141,7 @@ impl PagePool {
             [&owner.trimmed, &owner.flushed, &owner.floor].map(|lsn| Lsn(lsn.load(Acquire)));
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
-        let (mut trimmed_bytes, mut shed_bytes) = (0, 0);
+        let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);
         self.retain(leaves, position, |_, entry| {
             trimmed_bytes += entry.trim(trimmed);
             let worth = worth(entry.heat, usual_heat);
@@ -151,11 +153,21 @@ impl PagePool {
             if !must_evict {
                 return true;
             }
-            if let Some(base) = &entry.newest.base {
-                if entry.newest.start <= flushed && hand.rejects(worth, base.memory_bytes()) {
-                    entry.newest.base = None;
-                    hand.note_eviction();
+            let had_base = entry.newest.base.is_some();
+            let current = entry.base_beneath(entry.len() - 1);
+            for (index, span) in entry.spans_mut().enumerate() {
+                if span.start > flushed {
+                    break;
                 }
+                let Some(base) = &span.base else { continue };
+                let reads = if index < current { worth * REPLACED_WORTH } else { worth };
+                if hand.rejects(reads, base.memory_bytes()) {
+                    evict_base(span);
+                    hand.note_eviction();
+                    lost_pages += u64::from(index == current && reads > 0.0);
+                }
+            }
+            if had_base {
                 return true;
             }
             let spans = || (0..entry.len()).map(|index| entry.span(index));
@@ -176,6 +188,7 @@ impl PagePool {
             }
             entry.holds_anything()
         });
+        self.lost_pages.fetch_add(lost_pages, Relaxed);
         if shed_bytes > 0 {
             owner.raise_floor(flushed);
         }
@@ -199,6 +212,11 @@ impl PagePool {
         }
         steps
     }
+}
+
+/// Frees a base that the layers have.
+fn evict_base(span: &mut Span) {
+    span.base = None;
 }
 
 /// How many reads to expect of a page that has had `own`, where the pages around it have had `usual`.

@@ -460,6 +460,24 @@ fn nothing_durable_rests_on_a_page_that_a_reader_has_computed() {
 }
 
 #[test]
+fn a_base_that_an_unflushed_one_has_replaced_is_evicted_before_those_of_colder_pages() {
+    let mut rig = Rig::new(1);
+    (0..640).for_each(|page| _ = rig.append(1, &[noise(page)]));
+    rig.flush();
+    let (flushed, limit_bytes) = (rig.tip, rig.pool.used_bytes());
+    for page in (0..640).chain(0..320).chain(0..320) {
+        rig.table.read(PageNo(page), rig.tip, |_| ()).unwrap();
+    }
+    (0..320).for_each(|page| _ = rig.append(1, &[noise(page)]));
+    rig.evict_to(limit_bytes);
+    let is_cached = |page: &u64| rig.table.lacks(PageNo(*page), Cursor::Base, rig.tip).is_none();
+    assert!((0..640).filter(is_cached).count() > 600);
+    let late_misses = (0..320).map(|page| rig.check_read(PageNo(page), flushed, |_| ()));
+    assert!(late_misses.sum::<usize>() > 280);
+    rig.flush();
+}
+
+#[test]
 fn a_dropped_table_is_freed_by_the_next_eviction() {
     let mut rig = Rig::new(1);
     (0..1000).for_each(|page| _ = rig.append(1, &[add(page * 20)]));

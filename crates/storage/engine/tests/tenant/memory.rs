@@ -95,6 +95,28 @@ fn the_cache_gives_way_down_to_its_floor_without_waiting_for_a_timer() {
     });
 }
 
+#[test]
+fn a_busy_tenant_is_flushed_early_only_while_the_cache_is_short_and_a_slow_one_never_is() {
+    simulate(async {
+        let server = Server::new(Setup::manual().layers_of(8 * MB).with(|config| {
+            (config.cache_memory_bytes, config.max_undurable_age) = (4 * MB, 100_000 * SECOND);
+        }));
+        let mut reader = Checked::create(&server, "reader").await;
+        reader.fill(0..2000).await;
+        reader.flush().await;
+        let mut busy = Checked::create(&server, "busy").await;
+        let mut slow = Checked::create(&server, "slow").await;
+        busy.fill([0; 250]).await;
+        slow.fill([0; 20]).await;
+        let are_durable = || [&busy, &slow].map(|it| it.tenant.progress().durable == it.end());
+        sleep(60 * SECOND).await;
+        assert_eq!(are_durable(), [false, false]);
+        reader.check_at(reader.tip()).await;
+        sleep(5 * SECOND).await;
+        assert_eq!(are_durable(), [true, false]);
+    });
+}
+
 const END: u64 = 4800;
 const PAGES: u64 = 1500;
 const HOT_PAGES: u64 = 4;
