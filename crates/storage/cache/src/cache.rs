@@ -41,7 +41,8 @@ use crate::io::queue::{DiskQueue, concurrent_changes};
 use crate::location::Location;
 use crate::memory::cache::{CachedIndex, MemoryCache};
 use crate::metrics::Metrics;
-use crate::staging::{Stage, Staging, WriteBehind};
+use crate::spill::SpillLog;
+use crate::staging::{Source, Stage, Staging, WriteBehind};
 use tidewell_resources::ChunkPool;
 use tidewell_resources::Meter;
 
@@ -99,6 +100,7 @@ pub struct LayerCache {
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
     started_empty: bool,
+    mean_disk_readers: Mutex<f32>,
     disk_limit_bytes: u64,
     background: Handle,
     metrics: Metrics,
@@ -175,7 +177,10 @@ impl LayerCache {
             write_behind: WriteBehind::new(
                 writes_in_flight.clamp(1, concurrent_changes(&background)),
             ),
+            spilling: Meter::default(),
             skipped_bytes: metrics.skipped_write_bytes.clone(),
+            written_around_bytes: metrics.written_around_bytes.clone(),
+            spilled_bytes: metrics.spilled_bytes.clone(),
             writes: Mutex::default(),
         };
         Ok(Arc::new(LayerCache {
@@ -190,6 +195,7 @@ impl LayerCache {
             table_loads: SingleFlight::default(),
             bundle_loads: SingleFlight::default(),
             disk_limit_bytes: disk_bytes,
+            mean_disk_readers: Mutex::default(),
             started_empty: unreconciled.is_empty(),
             unreconciled: Mutex::new(unreconciled),
             background,
@@ -275,9 +281,25 @@ impl LayerCache {
         self.started_empty
     }
 
-    /// Starts to take in a new layer. That of a flush is pinned, since it is read before its upload.
-    pub fn stage(&self, tenant: TenantName, layer: LayerId, is_flush: bool) -> Staging {
-        Staging::new(self.stage.clone(), tenant, layer, is_flush)
+    /// Starts to take in a new layer.
+    pub fn stage(&self, tenant: TenantName, layer: LayerId, source: Source) -> Staging {
+        Staging::new(self.stage.clone(), tenant, layer, source)
+    }
+
+    /// An empty spill log, whose `id` no layer has.
+    pub fn spill_log(&self, tenant: TenantName, id: LayerId) -> Arc<SpillLog> {
+        SpillLog::new(self.stage.clone(), tenant, id)
+    }
+
+    /// Adds the number of readers that are waiting for the disk now to a mean of about 16 such samples.
+    pub fn sample_disk_demand(&self) {
+        let mean = &mut *self.mean_disk_readers.lock();
+        *mean += (self.disk_cache.queue.readers() as f32 - *mean) / 16.0;
+    }
+
+    /// Whether there is always a reader waiting for the disk, on average, whom a write would delay.
+    pub fn is_disk_in_demand(&self) -> bool {
+        *self.mean_disk_readers.lock() >= 1.0
     }
 
     /// Resolves when every layer that has been staged so far has finished its writes to the disk.

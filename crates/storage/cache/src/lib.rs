@@ -20,6 +20,7 @@ mod io;
 mod location;
 mod memory;
 mod metrics;
+mod spill;
 mod staging;
 
 pub use cache::{Config, LayerCache, Sourced, TableExcerpt};
@@ -34,4 +35,5 @@ pub use io::mount::Mount;
 pub use io::uring::{drive_disk_reads, has_disk_backlog, serve_disk_reads, wait_for_disk_backlog};
 pub use location::Location;
 pub use memory::cache::CachedIndex;
-pub use staging::{Provisional, Staged, Staging};
+pub use spill::SpillLog;
+pub use staging::{Provisional, Source, Staged, Staging};

@@ -23,6 +23,8 @@ pub struct Metrics {
     pub damaged_files: Counter,
     pub failed_writes: Counter,
     pub skipped_write_bytes: Counter,
+    pub written_around_bytes: Counter,
+    pub spilled_bytes: Counter,
     pub disk_stalled: Gauge,
 }
 
@@ -49,6 +51,12 @@ impl Metrics {
             ("refetches", "Evicted files that were read again in ten minutes", &self.refetches),
             ("damaged_files", "Local files dropped as damaged", &self.damaged_files),
             ("failed_disk_writes", "Local files that could not be written", &self.failed_writes),
+            (
+                "written_around_bytes",
+                "Flushed bytes kept off a busy disk",
+                &self.written_around_bytes,
+            ),
+            ("spilled_bytes", "Bytes of evicted pages written to the disk", &self.spilled_bytes),
             (
                 "skipped_write_bytes",
                 "Flushed bytes that the disk was too slow to take",

@@ -60,7 +60,11 @@ pub(crate) struct Stage {
     /// The most that writes of uploaded layers keep while the disk is that slow.
     pub buffer_bytes: u64,
     pub write_behind: WriteBehind,
+    /// The segments of spill logs that are in memory, which are part of `held`.
+    pub spilling: Meter,
     pub skipped_bytes: Counter,
+    pub written_around_bytes: Counter,
+    pub spilled_bytes: Counter,
     /// The finished layers that are still being written to the disk, and what drops their waiting writes.
     pub writes: Mutex<HashMap<LayerId, (Writes, CancellationToken)>>,
 }
@@ -80,13 +84,24 @@ impl Drop for Pinned {
     }
 }
 
+/// What makes a layer, which decides where it is held.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// It is pinned, since it is read before its upload.
+    Flush,
+    /// The same, but it is not written to the disk.
+    FlushAroundDisk,
+    /// It is only written to the disk.
+    Compaction,
+}
+
 /// A layer that is being made.
 pub struct Staging {
     stage: Arc<Stage>,
     tenant: TenantName,
     layer: LayerId,
     offset: u64,
-    is_flush: bool,
+    source: Source,
     pinned: Vec<Arc<Pinned>>,
     unuploaded: Charge,
     writes: Vec<JoinHandle<()>>,
@@ -107,7 +122,7 @@ impl Staging {
         stage: Arc<Stage>,
         tenant: TenantName,
         layer: LayerId,
-        is_flush: bool,
+        source: Source,
     ) -> Self {
         let activity = Arc::new(Activity::default());
         Staging {
@@ -116,7 +131,7 @@ impl Staging {
             tenant,
             layer,
             offset: 0,
-            is_flush,
+            source,
             pinned: Vec::new(),
             writes: Vec::new(),
             user: activity.users.token(),
@@ -136,7 +151,7 @@ impl Staging {
         let number = self.activity.extents.fetch_add(1, Relaxed);
         let key = ExtentKey { layer: self.layer, number };
         self.offset += data.len() as u64;
-        if self.is_flush {
+        if self.source != Source::Compaction {
             self.pin(key, data);
         } else {
             join_all(self.writes.drain(..)).await;
@@ -159,6 +174,10 @@ impl Staging {
         });
         self.pinned.push(pinned.clone());
         self.unuploaded.add(bytes);
+        if self.source == Source::FlushAroundDisk {
+            stage.written_around_bytes.inc_by(bytes);
+            return;
+        }
         let charges = (stage.unwritten.charge(bytes), stage.held.charge(WRITE_OVERHEAD_BYTES));
         let request = Request::new(Class::Change, self.tenant.clone(), bytes);
         let activity = self.activity.clone();
@@ -184,10 +203,9 @@ impl Staging {
         for extent in Extent::covering(&layer, self.offset..layer.bytes) {
             self.add(rest.split_to(extent.bytes() as usize)).await;
         }
-        let Staging { stage, writes, pinned, unuploaded, is_flush, activity, user: _user, .. } =
-            self;
+        let Staging { stage, writes, pinned, unuploaded, source, activity, user: _user, .. } = self;
         let (id, writes) = (layer.id, join_all(writes).map(drop));
-        if is_flush {
+        if source != Source::Compaction {
             let (writes, owner) = (writes.boxed().shared(), stage.clone());
             stage.writes.lock().insert(id, (writes.clone(), activity.drop_writes.clone()));
             stage.background.spawn(writes.map(move |()| drop(owner.writes.lock().remove(&id))));

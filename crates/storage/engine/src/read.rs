@@ -3,7 +3,7 @@
 //! A read walks the page's entry in the [page table](tidewell_pages). If that lacks the base, it names
 //! a position, and the read takes the page as of that position from the [layers], offers it to the
 //! table, and walks on from there. Near the tip that is one block, since the table has all the records
-//! above it. A read of history takes everything from the layers.
+//! above it. A base that was [spilled](crate::state::write_around) comes back without the layers. A read of history takes everything from the layers.
 //!
 //! A read that finds everything in memory yields only when its [`TimeSlice`] is spent. It holds nothing
 //! of the table while it waits, so a slow read keeps no log in memory.
@@ -16,6 +16,7 @@ pub mod prefetch;
 mod trace;
 
 use tidewell_pages::{Base, BaseKind, Cursor, Damaged, Walk};
+use tidewell_store::Priority;
 use tidewell_types::{Lsn, Page, PageNo, Record};
 
 use self::builder::PageBuilder;
@@ -110,13 +111,23 @@ impl<'a> PageRead<'a> {
     /// Builds the page from its [`Cursor::Base`] or its [`Cursor::ProvenBase`]. `view` must have been
     /// loaded after the position was ingested, and its horizon must not be above that.
     pub async fn run(mut self, view: &View, mut from: Cursor) -> Result<ReadStats, ReadError> {
+        let Reader { context, pages, write_around, .. } = self.reader;
+        let has_room = context.page_pool.has_room();
+        let restore = self.reader.restore_spilled((self.page, self.lsn), from, Priority::Reader);
+        let restored = restore.await;
+        self.stats.files = restored.iter().len();
+        self.stats.layers = self.stats.files;
         while let Some(lacked) = self.walk(from).await? {
             // The layers below the newest images may have been collected.
             let is_past = self.lsn < view.newest_image;
             let at = if is_past { self.lsn } else { lacked.max(view.newest_image) };
+            if at == self.lsn {
+                write_around.record_history_read();
+            }
             self.read_layers(view, at).await?;
             from = Cursor::After(at);
         }
+        restored.filter(|_| !has_room).inspect(|&place| pages.evict_restored(self.page, place));
         self.finish()
     }
 
@@ -192,9 +203,7 @@ impl<'a> PageRead<'a> {
         let kind = BaseKind::Read { changed_at, records, is_computed: base.is_none() };
         if let Some(base) = base.or_else(|| self.pack_contents()) {
             pages.put_base(self.page, lsn, kind, base)?;
-            if context.page_pool.is_over_limit() {
-                context.memory_wanted.notify_one();
-            }
+            context.note_cached_base();
         }
         Ok(())
     }

@@ -628,6 +628,7 @@ impl Tenant {
         self.0.heat.stop_prefetch().await;
         self.0.reader.traffic.forget_use();
         _ = self.0.spawn(async |attachment| retire::shed_flushed(&attachment).await).await;
+        self.0.reader.write_around.evict().await;
         let strata = self.0.reader.view.load().strata().cloned().collect();
         // The eviction goes on even if its caller stops waiting.
         let context = &self.0.context;

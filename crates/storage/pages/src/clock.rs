@@ -162,7 +162,7 @@ impl PagePool {
                 let Some(base) = &span.base else { continue };
                 let reads = if index < current { worth * REPLACED_WORTH } else { worth };
                 if hand.rejects(reads, base.memory_bytes()) {
-                    evict_base(span);
+                    span.evict_base(Some(&*owner).filter(|_| index == current));
                     hand.note_eviction();
                     lost_pages += u64::from(index == current && reads > 0.0);
                 }
@@ -172,7 +172,9 @@ impl PagePool {
             }
             let spans = || (0..entry.len()).map(|index| entry.span(index));
             let spared = match spans().map(|span| f32::from(span.records)).sum() {
-                0.0 if entry.changed_at <= floor => REMEMBERED_WORTH,
+                0.0 if entry.changed_at <= floor && entry.newest.place.is_none() => {
+                    REMEMBERED_WORTH
+                }
                 records => f32::max(records, 1.0),
             };
             let bytes = size_of::<Entry>() + spans().map(Span::tail_bytes).sum::<usize>();
@@ -212,11 +214,6 @@ impl PagePool {
         }
         steps
     }
-}
-
-/// Frees a base that the layers have.
-fn evict_base(span: &mut Span) {
-    span.base = None;
 }
 
 /// How many reads to expect of a page that has had `own`, where the pages around it have had `usual`.

@@ -27,6 +27,7 @@ mod page_set;
 mod pool;
 mod prefetch;
 mod span;
+mod spill;
 mod sync;
 mod table;
 #[cfg(all(test, not(feature = "loom")))]
@@ -42,6 +43,7 @@ pub use page_set::PageSet;
 pub use pool::PagePool;
 pub use prefetch::prefetch_pages;
 pub use span::{Base, Damaged, MOST_TAIL_BYTES};
+pub use spill::{Place, Spill};
 pub use table::{BaseKind, PageTable};
 pub use upkeep::LoadedTail;
 pub use walk::{Cursor, Walk};

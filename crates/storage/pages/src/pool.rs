@@ -131,6 +131,11 @@ impl PagePool {
         room_bytes
     }
 
+    /// Counts a base that is cached against the room that the last eviction left.
+    pub(crate) fn note_cached(&self, base: &Base) {
+        self.room_bytes.fetch_sub(base.memory_bytes() as i64, Relaxed);
+    }
+
     /// A copy of a packed base.
     pub fn copy_base(&self, packed: &[u8]) -> Base {
         Base::of_packed(&self.arena, packed)

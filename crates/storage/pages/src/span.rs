@@ -17,6 +17,8 @@ use crc_fast::crc32_iscsi;
 use tidewell_resources::{Arena, Buffer};
 use tidewell_types::Lsn;
 
+use crate::spill::Place;
+
 pub const HEADER_BYTES: usize = size_of::<u64>();
 const LSN_BITS: u32 = 48;
 const LSN_MASK: u64 = (1 << LSN_BITS) - 1;
@@ -75,6 +77,8 @@ pub struct Span {
     pub start: Lsn,
     /// `None` in a continued span, or if only the layers have it.
     pub base: Option<Base>,
+    /// Where its base has been [spilled](crate::spill).
+    pub place: Option<Place>,
     pub tail: Option<Buffer>,
     tail_checksum: u32,
     pub records: u16,
@@ -85,7 +89,8 @@ pub struct Span {
 
 impl Span {
     pub fn new(start: Lsn, origin: Origin, base: Option<Base>) -> Span {
-        Span { start, base, tail: None, tail_checksum: 0, records: 0, origin, is_computed: false }
+        let (place, tail, is_computed) = (None, None, false);
+        Span { start, base, place, tail, tail_checksum: 0, records: 0, origin, is_computed }
     }
 
     pub fn tail_bytes(&self) -> usize {

@@ -1,8 +1,8 @@
 //! One tenant's part of the pool, as reads use it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, OnceLock, Weak};
 
 use tidewell_layer::Version;
 use tidewell_resources::Charge;
@@ -12,6 +12,7 @@ use crate::entry::{Entry, LONG_CHAIN};
 use crate::leaf::LeafNo;
 use crate::pool::{Bucket, Leaves, PagePool, entry_in, position_in};
 use crate::span::{Base, Damaged, Origin};
+use crate::spill::Spill;
 use crate::sync::{AtomicU64, Mutex, MutexGuard};
 use crate::walk::{Cursor, Walk, walk_absent};
 
@@ -32,6 +33,7 @@ pub struct Owner {
     /// The flushed records in its tails.
     pub tails: parking_lot::Mutex<Charge>,
     pub leaves: Mutex<BTreeSet<LeafNo>>,
+    pub spill: OnceLock<Weak<dyn Spill>>,
 }
 
 impl Owner {
@@ -58,7 +60,7 @@ pub enum BaseKind {
     Read { changed_at: Lsn, records: u32, is_computed: bool },
     /// It ends a long chain, and the flush of its LSN is to write it.
     Materialized,
-    /// An image job has written it. Only a page whose base is in memory takes it.
+    /// An image job has written it.
     Image,
 }
 
@@ -82,6 +84,7 @@ impl PageTable {
             trimmed: AtomicU64::new(flushed.0),
             tails: pool.tails.charge(0).into(),
             leaves: Mutex::new(BTreeSet::new()),
+            spill: OnceLock::new(),
         };
         PageTable { pool: pool.clone(), owner: Arc::new(owner), id }
     }
@@ -215,23 +218,24 @@ impl PageTable {
         kind: BaseKind,
         base: Base,
     ) -> Result<bool, Damaged> {
-        self.pool.room_bytes.fetch_sub(base.memory_bytes() as i64, Relaxed);
+        self.pool.note_cached(&base);
         let mut leaves = self.lock(page);
         let is_computed = matches!(kind, BaseKind::Read { is_computed: true, .. });
         let Some(entry) = entry_in(&mut leaves, &self.owner, page) else {
-            let BaseKind::Read { changed_at, records, .. } = kind else { return Ok(false) };
+            let (changed_at, records, heat) = match kind {
+                BaseKind::Read { changed_at, records, .. } => (changed_at, records, 1.0),
+                BaseKind::Image => (lsn, 0, 0.0),
+                BaseKind::Materialized => return Ok(false),
+            };
             let mut entry = Entry::unchanged_above(changed_at);
             (entry.newest.base, entry.newest.is_computed, entry.heat) =
-                (Some(base), is_computed, 1.0);
+                (Some(base), is_computed, heat);
             entry.chain = records.saturating_sub(1).min(u32::from(LONG_CHAIN) - 1) as u8;
             return Ok(self.add_from_layers(&mut leaves, page, lsn, entry));
         };
-        if kind == BaseKind::Image && entry.lacks(Cursor::Base, lsn).is_some() {
-            return Ok(false);
-        }
         let Some(span) = entry.split(&self.pool.arena, lsn)? else { return Ok(false) };
         if span.base.is_none() || span.is_computed {
-            (span.base, span.is_computed) = (Some(base), is_computed);
+            (span.base, span.place, span.is_computed) = (Some(base), None, is_computed);
         }
         if kind == BaseKind::Materialized && span.origin == Origin::Cached {
             span.origin = Origin::Materialized;

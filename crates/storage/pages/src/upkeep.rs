@@ -85,6 +85,24 @@ impl PageTable {
         changed.extend(entries.filter(|(_, entry)| entry.changed_at > lsn).map(|(page, _)| page));
     }
 
+    /// About how many bytes the newest bases in memory have, by a sample of its leaves.
+    pub fn estimate_base_bytes(&self) -> u64 {
+        let sample = {
+            let leaves = self.owner.leaves.lock();
+            // An odd stride seldom falls in step with a tenant's writes.
+            let stride = (leaves.len() / 64) | 1;
+            Vec::from_iter(leaves.iter().step_by(stride).map(|&leaf| (leaf, stride)))
+        };
+        let bytes_of = |(leaf, stride)| {
+            let leaves = self.bucket(leaf).0.lock();
+            let entries = leaves[position_in(&leaves, &self.owner, leaf)?].entries().iter();
+            let bases =
+                entries.filter_map(|it| it.span(it.base_beneath(it.len() - 1)).base.as_ref());
+            Some((stride * bases.map(|base| base.0.len()).sum::<usize>()) as u64)
+        };
+        sample.into_iter().filter_map(bytes_of).sum()
+    }
+
     /// Frees the spans of `pages`, which share a leaf, that [reads have passed](Self::note_passed).
     pub fn trim(&self, leaf: LeafNo, pages: impl Iterator<Item = PageNo>) {
         let lsn = Lsn(self.owner.trimmed.load(Acquire));
@@ -99,7 +117,10 @@ impl PageTable {
     pub fn fold(&self, leaf: LeafNo, lsn: Lsn) -> Result<(), Damaged> {
         self.shed_where(leaf, lsn, |entry| {
             entry.recount_chain();
-            entry.holds_anything() || entry.heat > 0.0 || entry.changed_at > lsn
+            entry.holds_anything()
+                || entry.newest.place.is_some()
+                || entry.heat > 0.0
+                || entry.changed_at > lsn
         })
     }
 
@@ -173,7 +194,7 @@ impl PageTable {
 /// Evicts the oldest base if the layers have it, and tells whether the entry has anything else.
 fn evict_base(entry: &mut Entry, flushed: Lsn) -> bool {
     if let Some(oldest) = entry.spans_mut().next().filter(|span| span.start <= flushed) {
-        oldest.base = None;
+        (oldest.base, oldest.place) = (None, None);
     }
     entry.holds_anything() || entry.changed_at > flushed
 }

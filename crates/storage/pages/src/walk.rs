@@ -46,21 +46,32 @@ pub fn walk_absent(floor: Lsn, from: Cursor, through: Lsn) -> Walk {
 }
 
 impl Span {
-    /// Its base, if that is in memory and will do for a walk that began at `from`.
+    /// Whether its base will do for a walk that began at `from`.
+    #[inline]
+    pub fn will_do_for(&self, from: Cursor) -> bool {
+        from == Cursor::Base || !self.is_computed
+    }
+
+    /// Its base, if that is in memory and will do.
     #[inline]
     fn base_for(&self, from: Cursor) -> Option<&Base> {
-        self.base.as_ref().filter(|_| from == Cursor::Base || !self.is_computed)
+        self.base.as_ref().filter(|_| self.will_do_for(from))
     }
 }
 
 impl Entry {
-    /// What a walk from a base would [lack](Walk::Lacks) first. This touches neither bases nor tails.
-    pub fn lacks(&self, from: Cursor, through: Lsn) -> Option<Lsn> {
-        let Some(last) = self.index_at(through) else { return Some(through) };
-        let span = self.span(match from {
+    /// The span at which a walk from a base begins, if the entry reaches back that far.
+    pub fn first_span(&self, from: Cursor, through: Lsn) -> Option<&Span> {
+        let last = self.index_at(through)?;
+        Some(self.span(match from {
             Cursor::ProvenBase => self.proven_base_beneath(last),
             _ => self.base_beneath(last),
-        });
+        }))
+    }
+
+    /// What such a walk would [lack](Walk::Lacks) first. This touches neither bases nor tails.
+    pub fn lacks(&self, from: Cursor, through: Lsn) -> Option<Lsn> {
+        let Some(span) = self.first_span(from, through) else { return Some(through) };
         span.base_for(from).is_none().then_some(span.start)
     }
 

@@ -126,7 +126,10 @@ impl DiskCache {
 
     /// Counts a read for the choice of what to evict, unless that would take waiting.
     pub fn record_use(&self, extent: &Extent, offset: u64) {
-        if let Some(mut extent_table) = self.extent_table.try_lock() {
+        // A read that needed no download must not pay for one.
+        if let Some(mut extent_table) = self.extent_table.try_lock()
+            && extent_table.has(extent.key)
+        {
             extent_table.record_read(extent, offset);
         }
     }

@@ -178,6 +178,10 @@ impl<A: Clone> ExtentTable<A> {
         self.used_bytes
     }
 
+    pub fn has(&self, key: ExtentKey) -> bool {
+        self.entries.contains_key(&key)
+    }
+
     pub fn location(&self, key: ExtentKey) -> ExtentLocation<A> {
         let entry = self.entries.get(&key);
         if let Some(data) = entry.and_then(|entry| entry.pinned.as_deref()) {

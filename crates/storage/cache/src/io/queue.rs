@@ -209,6 +209,11 @@ impl DiskQueue {
         self.is_room_overdrawn.load(Relaxed) || self.are_writes_late.load(Relaxed)
     }
 
+    /// How many small reads of readers are in flight.
+    pub fn readers(&self) -> u64 {
+        self.reads.bytes()
+    }
+
     /// Counts a reader's small read, which does not wait here, for as long as the result lives.
     pub fn count_read(&self) -> Charge {
         self.pieces_since_a_read.store(0, Relaxed);

@@ -92,7 +92,8 @@ impl Rig {
     pub async fn stage(&self, number: u8, pages: u64, pinned: bool) -> Staged {
         let finished = build(number, pages);
         let tenant = finished.layer.object.namespace.tenant.clone();
-        let staged = self.cache.stage(tenant, finished.layer.id, pinned).finish(finished).await;
+        let staged =
+            self.cache.stage(tenant, finished.layer.id, source_of(pinned)).finish(finished).await;
         self.cache.finish_writes().await;
         staged
     }
@@ -101,7 +102,7 @@ impl Rig {
     pub async fn stage_for_stranger(&self, number: u8, pages: u64) {
         let finished = build(number, pages);
         self.cache
-            .stage("stranger".parse().unwrap(), finished.layer.id, false)
+            .stage("stranger".parse().unwrap(), finished.layer.id, Source::Compaction)
             .finish(finished)
             .await;
     }
@@ -215,4 +216,8 @@ pub fn build(number: u8, pages: u64) -> Finished {
             .add(Version { page: PageNo(page), lsn: Lsn(1), record: Record::Plain(record) }, true);
     }
     writer.finish()
+}
+
+pub fn source_of(is_flush: bool) -> Source {
+    if is_flush { Source::Flush } else { Source::Compaction }
 }

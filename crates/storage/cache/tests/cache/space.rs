@@ -458,7 +458,8 @@ async fn a_read_that_waits_for_one_extent_does_not_keep_another_in_memory() {
 
     // The first extent is in memory until it has been written, and the second is in the store.
     let first: Arc<[u8]> = build(1, LARGE).rest[..EXTENT_BYTES as usize].into();
-    let mut staging = rig.cache.stage(layer.object.namespace.tenant.clone(), layer.id, false);
+    let mut staging =
+        rig.cache.stage(layer.object.namespace.tenant.clone(), layer.id, Source::Compaction);
     staging.add(Bytes::from_owner(first.clone())).await;
     let store = rig.bucket.hold(|_| true);
     let mut read = pin!(rig.read(&layer, block.into()));

@@ -87,7 +87,8 @@ async fn a_write_that_is_given_up_keeps_no_memory_while_the_disk_hangs() {
         let (rig, disk) = rig_with(|_| {});
         let data = Bytes::from(vec![7; 1 << 20]);
         disk.set(FROZEN);
-        let mut staging = rig.cache.stage("shop".parse().unwrap(), LayerId([1; 16]), is_flush);
+        let mut staging =
+            rig.cache.stage("shop".parse().unwrap(), LayerId([1; 16]), source_of(is_flush));
         staging.add(data.clone()).await;
         sleep(IN_TIME).await;
         drop(staging);

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use tidewell_cache::TableExcerpt;
 use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_pages::{Cursor, PageTable, Walk, prefetch_pages};
+use tidewell_store::Priority;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Record};
 
 use super::image::{ImageWriter, PageImage, spans_of};
@@ -91,8 +92,11 @@ impl<'a> FromMemory<'a> {
                 self.table.find_changed(leaf, self.start, &mut pages);
             }
             self.count_work(&mut seen, 1 + pages.len()).await;
-            missing +=
-                stride * pages.drain(..).filter(|&it| self.lacks(it) > Some(self.start)).count();
+            let is_spilled =
+                |page| self.table.spilled(page, Cursor::ProvenBase, self.end).is_some();
+            let is_missing =
+                |&page: &PageNo| self.lacks(page) > Some(self.start) && !is_spilled(page);
+            missing += stride * pages.drain(..).filter(is_missing).count();
         }
         missing as u64 <= affordable
     }
@@ -212,13 +216,19 @@ impl<'a> FromMemory<'a> {
         Ok(None)
     }
 
-    /// Reads `page` as of `lsn`, for [`Self::build`] to go on from.
+    /// Restores the base of `page`, or else reads the page as of `lsn`, for [`Self::build`] to go on from.
     async fn begin_at(
         &self,
         page: PageNo,
         lsn: Lsn,
     ) -> Result<(PageNo, (PageImage, Cursor)), Unreadable> {
-        Ok((page, (self.read(page, lsn).await?, Cursor::After(lsn))))
+        let (reader, from) = (&self.turn.attachment.reader, Cursor::ProvenBase);
+        let beginning =
+            match reader.restore_spilled((page, self.end), from, Priority::Background).await {
+                Some(_) => (PageImage::default(), from),
+                None => (self.read(page, lsn).await?, Cursor::After(lsn)),
+            };
+        Ok((page, beginning))
     }
 
     /// Adds to `image` what the table has from `from` on. `old` is the page in the old images, if known.

@@ -16,7 +16,7 @@ use super::turn::{Halt, Turn, Unreadable};
 use crate::audit::{Claim, Taken, planted};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
-use crate::write::run_writer::RunWriter;
+use crate::write::run_writer::{Destination, RunWriter};
 
 /// Packing a page costs as much as applying this many records.
 const PAGE_WORK: usize = 64;
@@ -180,9 +180,7 @@ impl ImageWriter<'_, '_> {
         let (changed_at, is_new) = (image.changed_at, image.contents.is_some());
         let packed = image.into_packed(&*context.redo);
         if let Some(packed) = &packed {
-            if is_new {
-                self.cache(page, packed);
-            }
+            self.cache(page, packed, is_new);
             self.output.reach(page).await;
         }
         let claim = Claim { page, taken, newest: changed_at, is_stored: packed.is_some() };
@@ -191,13 +189,21 @@ impl ImageWriter<'_, '_> {
         Ok(())
     }
 
-    fn cache(&self, page: PageNo, packed: &[u8]) {
+    /// If the disk does not get the images, every base that it lacks must pass through the table to be spilled.
+    fn cache(&self, page: PageNo, packed: &[u8], is_new: bool) {
         let Attachment { context, reader, .. } = self.turn.attachment;
-        if reader.pages.lacks(page, Cursor::Base, self.lsn).is_none() {
+        let is_cached = || reader.pages.lacks(page, Cursor::Base, self.lsn).is_none();
+        let is_wanted = match self.output.destination() == Destination::AroundDisk {
+            true if is_new => true,
+            true => !is_cached() && reader.pages.spilled(page, Cursor::Base, self.lsn).is_none(),
+            false => is_new && is_cached(),
+        };
+        if is_wanted {
             let base = context.page_pool.copy_base(packed);
             if reader.pages.put_base(page, self.lsn, BaseKind::Image, base).is_err() {
                 self.turn.attachment.abandon_as_damaged();
             }
+            context.note_cached_base();
         }
     }
 }

@@ -118,7 +118,13 @@ pub async fn run<'a>(
         _ => (first.start(), plan.input_bytes()),
     };
     let is_past = is_under_an_image(view, plan);
-    let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
+    let destination = match plan {
+        _ if is_past => Destination::Store,
+        Plan::Image { base, .. } if attachment.writes_images_around(base.as_ref(), start) => {
+            Destination::AroundDisk
+        }
+        _ => Destination::DiskAndStore,
+    };
     let progress = JobProgress::new(
         attachment,
         plan.input_bytes(),
@@ -328,7 +334,9 @@ async fn commit(
         }
         (edit.add, edit.uploaded, new_copies) = (vec![stratum], uploaded, copies);
     }
+    let images = edit.add.first().filter(|it| !is_past && it.kind() == StratumKind::Image).cloned();
     attachment.commit(edit).await?;
+    images.inspect(|images| attachment.note_images(images));
     attachment.keep_copies(new_copies);
     context.metrics.compactions.inc();
     match plan {

@@ -39,7 +39,7 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use self::beside::Beside;
 use self::job::FirstTurn;
 pub use self::merge::MAX_CHAIN;
-pub use self::plan::{Demand, TopSizes};
+pub use self::plan::{BYTES_PER_READ, Demand, TopSizes};
 use self::plan::{Plan, plan_around, plan_thorough};
 use self::requester::Requester;
 use crate::gc::retention::expire_now;

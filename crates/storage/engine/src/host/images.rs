@@ -134,7 +134,7 @@ fn memory_of(attachment: &Attachment) -> Holding {
 }
 
 fn disk_of(attachment: &Attachment) -> Holding {
-    if !attachment.reader.traffic.is_in_use() {
+    if !attachment.reader.traffic.is_in_use() || attachment.reader.write_around.is_on() {
         return Holding::default();
     }
     let view = attachment.reader.view.load();

@@ -50,6 +50,7 @@ impl Host {
             };
             self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
+            self.context.cache.sample_disk_demand();
             let is_late = self.context.cache.is_compaction_late();
             set_background_behind(is_late || self.context.flushes_are_behind());
             let memory_target = self.context.allow_for_log(config.open_memory_target());

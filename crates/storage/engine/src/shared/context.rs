@@ -191,6 +191,13 @@ impl Context {
         self.layer_memory.bytes() + self.retained_memory.bytes()
     }
 
+    /// Has the page tables shrink, if a base that was just cached has taken them past their limit.
+    pub fn note_cached_base(&self) {
+        if self.page_pool.is_over_limit() {
+            self.memory_wanted.notify_one();
+        }
+    }
+
     /// A page as a base for a page table.
     pub fn pack_page(&self, contents: &Page) -> Base {
         self.page_pool.pack_base(&self.redo.base_of(contents))

@@ -24,5 +24,6 @@ pub mod size_limit;
 pub mod tail_load;
 pub mod traffic;
 pub mod view;
+pub mod write_around;
 pub mod write_lock;
 pub mod writer;

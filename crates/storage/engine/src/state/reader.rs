@@ -24,6 +24,7 @@ use crate::state::read_watermark::ReadWatermark;
 use crate::state::tail_load::TailLoad;
 use crate::state::traffic::TrafficCounter;
 use crate::state::view::View;
+use crate::state::write_around::WriteAround;
 
 /// Where a tenant's log stands: `horizon <= durable <= ingested`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,7 @@ pub struct Reader {
     /// The position of the images that are being made from the page table.
     pub imaging_at: Mutex<Option<Lsn>>,
     pub tail_load: TailLoad,
+    pub write_around: Arc<WriteAround>,
     /// The reads that are waiting for the disk or the store.
     pub storage_reads: TaskTracker,
     /// Its receivers are not woken by appends.
@@ -66,6 +68,7 @@ impl Reader {
             traffic: TrafficCounter::default(),
             imaging_at: Mutex::default(),
             tail_load: TailLoad::default(),
+            write_around: Arc::default(),
             storage_reads: TaskTracker::new(),
             progress: watch::Sender::new(progress),
             lsn_waiters: LsnWaiters::new(durable.lsn),

@@ -167,7 +167,8 @@ async fn flush(
     let is_uncut = cuts.await.is_err();
     let Written { stratum, waiting, copies, .. } = {
         let _turn = context.flush_turns.acquire().await;
-        Box::pin(write(&attachment, &layer, tally, end)).await?
+        let is_local = !attachment.writes_flush_around(undurable[0].bytes(), end);
+        Box::pin(write(&attachment, &layer, tally, end, Destination::Pinned { is_local })).await?
     };
     let pages = layer.leaves().flat_map(|(_, pages)| pages);
     Box::pin(attachment.changed_ranges.note(pages, end)).await;
@@ -232,12 +233,13 @@ async fn write(
     layer: &Arc<Memtable>,
     expected: Tally,
     end: Lsn,
+    destination: Destination,
 ) -> Result<Written, Error> {
     PROCESS_MEMORY.wait_for_room().await;
     let (mut memory, table) =
         (FlushMemory::new(&attachment.context, layer), &attachment.reader.pages);
     let audit = Audit::of_log(expected);
-    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes(), audit);
+    let mut output = RunWriter::new(attachment, destination, layer.memory_bytes(), audit);
     output.reach(PageNo(0)).await;
     for runs in layer.times() {
         output.add_times(&runs).await;

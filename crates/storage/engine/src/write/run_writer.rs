@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::FutureExt;
-use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
+use tidewell_cache::{EXTENT_BYTES, Provisional, Source, Staged, Staging};
 use tidewell_index::{Upload, UploadError, Uploaded};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, TimeRange, Version};
 use tidewell_resources::{Charge, PROCESS_MEMORY};
@@ -32,12 +32,30 @@ const BYTES_PER_TURN: usize = 64 << 10;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Destination {
     /// Pinned in the cache, to be uploaded afterwards, so that a flush waits for neither the store
-    /// nor the disk.
-    Pinned,
+    /// nor the disk. They are written to the disk unless they are [written around](crate::state::write_around) it.
+    Pinned { is_local: bool },
     /// Uploaded, and kept on the disk too if there is room.
     DiskAndStore,
     /// Uploaded only, because few reads will want them.
     Store,
+    /// Uploaded only, although reads at the tip will want them: they are written around the disk.
+    AroundDisk,
+}
+
+impl Destination {
+    fn is_pinned(self) -> bool {
+        matches!(self, Destination::Pinned { .. })
+    }
+
+    /// `None` if the cache does not see the layers.
+    fn source(self) -> Option<Source> {
+        match self {
+            Destination::Pinned { is_local: true } => Some(Source::Flush),
+            Destination::Pinned { is_local: false } => Some(Source::FlushAroundDisk),
+            Destination::DiskAndStore => Some(Source::Compaction),
+            Destination::Store | Destination::AroundDisk => None,
+        }
+    }
 }
 
 /// A finished stratum, and its new layers according to when they are uploaded.
@@ -152,9 +170,8 @@ impl<'a> RunWriter<'a> {
             self.audit.note_tile(page);
             let Attachment { context, namespace, .. } = self.attachment;
             let object = self.attachment.writer.names.next();
-            let pinned = self.destination == Destination::Pinned;
-            let stage = || {
-                let staging = context.cache.stage(namespace.tenant.clone(), object.id(), pinned);
+            let stage = |source| {
+                let staging = context.cache.stage(namespace.tenant.clone(), object.id(), source);
                 self.copies.push(staging.provisional());
                 staging
             };
@@ -164,7 +181,7 @@ impl<'a> RunWriter<'a> {
             Box::new(Current {
                 first_page: page,
                 writer,
-                staging: (self.destination != Destination::Store).then(stage),
+                staging: self.destination.source().map(stage),
                 upload: Upload::new(&context.store, object).sending_at_most(sent_bytes),
             })
         });
@@ -250,10 +267,10 @@ impl<'a> RunWriter<'a> {
             self.current.as_deref_mut().expect("it has bytes");
         // On small records of rows, LZ4 is two thirds of a flush's work and saves a fifth of its bytes.
         writer.set_hurried(
-            self.destination == Destination::Pinned && self.attachment.context.memtables_pile_up(),
+            self.destination.is_pinned() && self.attachment.context.memtables_pile_up(),
         );
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
-            if self.destination != Destination::Pinned {
+            if !self.destination.is_pinned() {
                 upload.push(extent.clone()).await;
             }
             if let Some(staging) = staging {
@@ -268,6 +285,10 @@ impl<'a> RunWriter<'a> {
         self.end_layer().await;
         self.audit.note_tile(first_page);
         self.tiles.push(Tile { first_page, layer: layer.clone() });
+    }
+
+    pub fn destination(&self) -> Destination {
+        self.destination
     }
 
     pub fn bytes_in_layer(&self) -> u64 {
@@ -349,7 +370,7 @@ impl<'a> RunWriter<'a> {
             Some(staging) => {
                 let staged = staging.finish(finished).await;
                 let layer = staged.layer().clone();
-                if self.destination == Destination::Pinned {
+                if self.destination.is_pinned() {
                     self.tiles.push(Tile { first_page, layer });
                     return self.waiting.push((staged, upload));
                 }
