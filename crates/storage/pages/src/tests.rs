@@ -17,11 +17,26 @@ const ALL_PAGES: std::ops::RangeInclusive<PageNo> = PageNo(0)..=PageNo(u64::MAX)
 struct Rig {
     pool: Arc<PagePool>,
     table: PageTable,
+    spill: Arc<Spilled>,
     wal: BTreeMap<PageNo, Vec<(Lsn, Vec<u8>)>>,
     tip: Lsn,
     changed: PageSet,
     unflushed_tail_bytes: u64,
     random: Rng,
+}
+
+/// Keeps every base that it is offered, but for some that are at odd LSNs.
+#[derive(Default)]
+struct Spilled(parking_lot::Mutex<Vec<Vec<u8>>>);
+
+impl Spill for Spilled {
+    fn keep(&self, lsn: Lsn, packed: &[u8], place: Option<Place>) -> Option<Place> {
+        let bases = &mut *self.0.lock();
+        place.inspect(|place| assert!(bases[place.get() as usize - 1] == packed)).or_else(|| {
+            bases.push(packed.to_vec());
+            Place::new(bases.len() as u64).filter(|_| lsn.0 % 4 != 1)
+        })
+    }
 }
 
 impl Rig {
@@ -31,7 +46,9 @@ impl Rig {
         pool.evict(u64::MAX / 2, 0);
         let (wal, tip, changed, unflushed_tail_bytes) = Default::default();
         let (table, random) = (PageTable::new(&pool, tip), Rng::with_seed(seed));
-        Rig { pool, table, wal, tip, changed, unflushed_tail_bytes, random }
+        let spill = Arc::<Spilled>::default();
+        table.spill_to(Arc::downgrade(&spill) as _);
+        Rig { pool, table, spill, wal, tip, changed, unflushed_tail_bytes, random }
     }
 
     /// Appends one entry of the WAL.
@@ -92,6 +109,11 @@ impl Rig {
     fn check_read(&mut self, page: PageNo, lsn: Lsn, meanwhile: fn(&mut Rig)) -> usize {
         let (mut contents, mut misses) = ([7; PAGE_BYTES], 0);
         let mut cursor = if lsn.0 % 3 == 1 { Cursor::ProvenBase } else { Cursor::Base };
+        if let Some(place) = self.table.spilled(page, cursor, lsn) {
+            let base = self.pool.copy_base(&self.spill.0.lock()[place.get() as usize - 1]);
+            meanwhile(self);
+            self.table.restore(page, place, base);
+        }
         loop {
             let apply = |it: tidewell_layer::Version| {
                 it.record.apply(&SyntheticRedo, &mut contents).unwrap()

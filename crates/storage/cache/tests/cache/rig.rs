@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
-use tidewell_cache::{Config, Error, LayerCache, LocalFiles, Staged};
+use tidewell_cache::{Config, Error, LayerCache, LocalFiles, Source, Staged};
 use tidewell_index::testing::{Faults, TestBucket};
 use tidewell_layer::{Finished, Layer, LayerId, LayerWriter, Namespace, ObjectName, Version};
 use tidewell_store::{Store, StoreOptions};

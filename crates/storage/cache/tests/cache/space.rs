@@ -12,7 +12,7 @@ use std::{fs, io};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::poll;
-use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Staged, size_class};
+use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Source, Staged, size_class};
 use tidewell_layer::{Layer, checksum};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;

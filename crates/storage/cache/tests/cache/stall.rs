@@ -10,7 +10,7 @@ use tidewell_layer::LayerId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::hanging_disk::{Behaviour, FROZEN, HUNG, HangingDisk, SOUND};
-use crate::rig::{LARGE, Rig, SMALL, settle};
+use crate::rig::{LARGE, Rig, SMALL, settle, source_of};
 
 /// Well within the 10 s after which a server refuses a read.
 const IN_TIME: Duration = Duration::from_secs(6);

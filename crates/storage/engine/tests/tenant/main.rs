@@ -64,4 +64,5 @@ mod upgrade;
 mod usage;
 mod verify;
 mod warming;
+mod write_around;
 mod write_through;
