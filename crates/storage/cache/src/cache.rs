@@ -100,7 +100,6 @@ pub struct LayerCache {
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
     started_empty: bool,
-    mean_disk_readers: Mutex<f32>,
     disk_limit_bytes: u64,
     background: Handle,
     metrics: Metrics,
@@ -195,7 +194,6 @@ impl LayerCache {
             table_loads: SingleFlight::default(),
             bundle_loads: SingleFlight::default(),
             disk_limit_bytes: disk_bytes,
-            mean_disk_readers: Mutex::default(),
             started_empty: unreconciled.is_empty(),
             unreconciled: Mutex::new(unreconciled),
             background,
@@ -293,13 +291,12 @@ impl LayerCache {
 
     /// Adds the number of readers that are waiting for the disk now to a mean of about 16 such samples.
     pub fn sample_disk_demand(&self) {
-        let mean = &mut *self.mean_disk_readers.lock();
-        *mean += (self.disk_cache.queue.readers() as f32 - *mean) / 16.0;
+        self.disk_cache.sample_demand();
     }
 
     /// Whether there is always a reader waiting for the disk, on average, whom a write would delay.
     pub fn is_disk_in_demand(&self) -> bool {
-        *self.mean_disk_readers.lock() >= 1.0
+        self.disk_cache.is_in_demand()
     }
 
     /// Resolves when every layer that has been staged so far has finished its writes to the disk.
@@ -311,11 +308,13 @@ impl LayerCache {
     /// Resolves when its files are gone or the disk has stalled; they go even if that is not waited for.
     /// If a read [guards](LayerCache::guard) the layer, this resolves at once and the layer goes later.
     pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        self.disk_cache.expire_spares_of(&layer.object.namespace.tenant);
         self.dispose_of(layer, Disposal::Remove)
     }
 
     /// As [`LayerCache::evict`], for a layer that others have replaced. Its files lose their names,
-    /// and stay for up to a minute for new layers to be written over them.
+    /// and stay for new layers to be written over them: for up to a minute, or for as long as the disk is
+    /// in demand and no layer of their tenant is evicted.
     pub fn recycle(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
         self.dispose_of(layer, Disposal::Recycle)
     }

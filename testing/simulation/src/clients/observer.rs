@@ -41,6 +41,8 @@ const COUNTERS: [(&str, &str); 20] = [
     ),
     ("tidewell_expired_reads_total", "reached: a read expired in its connection's queue"),
     ("tidewell_skipped_write_bytes_total", "done: flushed bytes that never reached the disk"),
+    ("tidewell_written_around_bytes_total", "done: flushed bytes written around the disk"),
+    ("tidewell_spilled_bytes_total", "done: bytes of bases spilled"),
 ];
 
 pub async fn observe(User { client, network, .. }: User) {

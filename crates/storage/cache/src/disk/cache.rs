@@ -12,6 +12,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::{Mutex, MutexGuard};
@@ -37,7 +38,7 @@ const SMALL_READ_BYTES: u64 = 256 << 10;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
-/// A spare goes after one to two of these, since it may hold pages of a tenant that has been deleted.
+/// A spare goes after one to two of these, unless readers would feel its discard.
 const SPARE_LIFE: Duration = Duration::from_secs(25);
 /// While upkeep is late, a write evicts up to this many smaller files at once.
 const LATE_EVICTIONS: usize = 32;
@@ -70,6 +71,10 @@ pub struct DiskCache {
     failed_at: Mutex<Option<Instant>>,
     /// Whether a task is removing old spares.
     is_expiring: Mutex<bool>,
+    /// The tenants that may have been deleted since its last round. Their pages must leave the spares too.
+    departed: Mutex<HashSet<TenantName>>,
+    /// See [`LayerCache::sample_disk_demand`](crate::LayerCache::sample_disk_demand).
+    mean_readers: Mutex<f32>,
     /// Whether a task is removing the files that failed writes have left.
     is_tidying: Mutex<bool>,
     background: Handle,
@@ -91,13 +96,14 @@ impl DiskCache {
             readable: shared_map(open_files),
             failed_at: Mutex::new(None),
             is_expiring: Mutex::default(),
+            departed: Mutex::default(),
+            mean_readers: Mutex::default(),
             is_tidying: Mutex::default(),
             background,
             metrics,
         });
-        if !disk_cache.extent_table().spares().is_empty() {
-            disk_cache.expire_spares_later();
-        }
+        let found = disk_cache.extent_table().spares().pop();
+        found.inspect(|spare| disk_cache.expire_spares_of(&spare.1));
         disk_cache
     }
 
@@ -132,6 +138,15 @@ impl DiskCache {
         {
             extent_table.record_read(extent, offset);
         }
+    }
+
+    pub fn sample_demand(&self) {
+        let mean = &mut *self.mean_readers.lock();
+        *mean += (self.queue.readers() as f32 - *mean) / 16.0;
+    }
+
+    pub fn is_in_demand(&self) -> bool {
+        *self.mean_readers.lock() >= 1.0
     }
 
     /// Whether the disk has stopped answering reads or changes.
@@ -415,6 +430,12 @@ impl DiskCache {
         }
     }
 
+    /// Has the spares that hold pages of `tenant` removed within a minute, however busy the disk is.
+    pub fn expire_spares_of(self: &Arc<Self>, tenant: &TenantName) {
+        self.departed.lock().insert(tenant.clone());
+        self.expire_spares_later();
+    }
+
     fn expire_spares_later(self: &Arc<Self>) {
         if !mem::replace(&mut *self.is_expiring.lock(), true) {
             self.background.spawn(self.clone().expire_spares());
@@ -424,18 +445,22 @@ impl DiskCache {
     /// Removes the spares that no write takes, one at a time, since discards hold up reads.
     async fn expire_spares(self: Arc<Self>) {
         loop {
-            let spares = {
-                let (mut is_expiring, spares) =
-                    (self.is_expiring.lock(), self.extent_table().spares());
+            let (spares, departed) = {
+                let mut is_expiring = self.is_expiring.lock();
+                let (departed, spares) =
+                    (mem::take(&mut *self.departed.lock()), self.extent_table().spares());
                 *is_expiring = !spares.is_empty();
-                spares
+                (spares, departed)
             };
             if spares.is_empty() {
                 return;
             }
             sleep(SPARE_LIFE).await;
-            for key in spares {
-                self.evict([key].into_iter(), Disposal::Remove).await;
+            for (key, tenant) in spares {
+                let has_left = departed.contains(&tenant) || self.departed.lock().contains(&tenant);
+                if has_left || !self.is_in_demand() {
+                    self.evict([key].into_iter(), Disposal::Remove).await;
+                }
             }
         }
     }

@@ -409,7 +409,7 @@ impl<A: Clone> ExtentTable<A> {
             id[0] = removal.0.key.layer.0[0];
             let spare = ExtentFile::spare(LayerId(id), removal.0.bytes);
             if !self.entries.contains_key(&spare.key) {
-                return spare;
+                return ExtentFile { tenant: removal.0.tenant.clone(), ..spare };
             }
         }
     }
@@ -420,8 +420,13 @@ impl<A: Clone> ExtentTable<A> {
         self.found(spare).expect("its name was new");
     }
 
-    pub fn spares(&self) -> Vec<ExtentKey> {
-        self.spares.all().collect()
+    /// Each with the tenant whose pages it holds. Those of an earlier run all have one made-up name.
+    pub fn spares(&self) -> Vec<(ExtentKey, TenantName)> {
+        let with_tenant = |key| match &self.entries[&key].state {
+            State::OnDisk(file) => Some((key, file.tenant.clone())),
+            _ => None,
+        };
+        self.spares.all().filter_map(with_tenant).collect()
     }
 
     /// Takes back an eviction that the disk has refused, so that the file serves reads again.

@@ -195,3 +195,27 @@ async fn no_file_stays_open_on_a_disk_that_needs_repair() {
     rig.read(&layer, 2).await.unwrap();
     assert_eq!(open_files(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_in_demand_keeps_its_spares_until_it_is_calm_or_their_tenant_leaves() {
+    for does_leave in [false, true] {
+        let (rig, disk) = rig_with(|_| {});
+        let (replaced, read) = (rig.local(1, SMALL).await, rig.local(2, SMALL).await);
+        disk.set(Behaviour { service_time: Duration::from_millis(10), ..SOUND });
+        let readers = rig.stampede(&read, SMALL, 40);
+        sleep(Duration::from_millis(50)).await;
+        rig.cache.sample_disk_demand();
+        readers.all_served().await;
+        assert!(rig.cache.is_disk_in_demand());
+
+        rig.cache.recycle(&replaced).await;
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(rig.files().len(), 2);
+        match does_leave {
+            true => rig.cache.evict(&read).await,
+            false => (0..50).for_each(|_| rig.cache.sample_disk_demand()),
+        }
+        settle().await;
+        assert_eq!(rig.files().len(), usize::from(!does_leave));
+    }
+}

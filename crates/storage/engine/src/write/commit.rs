@@ -88,10 +88,11 @@ impl Attachment {
         self.reader.publish_durable(&index);
         self.writer.log.lock().trim(index.durable().lsn);
         let (context, namespace) = (self.context.clone(), self.namespace.clone());
-        let drop_copies = move |layer: &_| {
-            if !context.is_lent_here(layer, &namespace.tenant) {
-                drop(context.cache.recycle(layer));
-            }
+        let ended = self.ended.clone();
+        let drop_copies = move |layer: &_| match ended.is_cancelled() {
+            _ if context.is_lent_here(layer, &namespace.tenant) => {}
+            true => drop(context.cache.evict(layer)),
+            false => drop(context.cache.recycle(layer)),
         };
         let dropped = committed.into_dropped();
         let shown = self.leaving.show(removed, &dropped);
