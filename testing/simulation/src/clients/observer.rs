@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::user::{User, rest};
 use crate::tally::add;
 
-const COUNTERS: [(&str, &str); 20] = [
+const COUNTERS: [(&str, &str); 22] = [
     ("tidewell_compactions_total", "done: compactions"),
     ("tidewell_inline_images_total", "reached: a long chain was cut"),
     ("tidewell_disk_reads_total", "done: reads of a disk"),
