@@ -89,6 +89,7 @@ and a *kept page* is a cached one.
 - [A serving path that does not collapse](serving-without-collapse.md)
 - [Where reads queue under overload](queues-under-overload.md)
 - [The client has a send window and a retry budget](retry-budget.md)
+- [Misses are refused before they begin](refusing-misses.md), and [one measure of debt](one-debt.md) paces compaction
 - [Clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)
 - [A writer's choice of LSNs cannot erase history](writers-positions.md)

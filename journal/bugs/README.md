@@ -602,7 +602,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server whose indexes filled its memory held appends until an operator acted](full-indexes-moved-no-tenant.md)
 - [A server with a slow clock kept expired keys](a-slow-clock-kept-expired-keys.md)
 - [A server's removal during an outage stopped its tenants' appends](a-removal-in-an-outage-stopped-appends.md)
-- [A slow disk has reads and appends refused](a-slow-disk-has-requests-refused.md) (open)
+- [A slow disk has reads and appends refused](a-slow-disk-has-requests-refused.md)
 - [A smaller successor refused acknowledged log](a-smaller-successor-refused-acknowledged-log.md) (partly open)
 - [A stall that all servers shared hid a server's own, and prolonged its verdict](a-shared-stall-hid-a-servers-own.md)
 - [A standby passed its share of the link](a-standby-passed-its-share-of-the-link.md)

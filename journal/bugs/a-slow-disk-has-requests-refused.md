@@ -4,7 +4,7 @@ An independent test of disks and standbys, by a model, found this.
 
 ## How it shows
 
-This bug is open. With 100 ms for each read of the disk, most of a batch of 200 reads is refused. With
+This bug [is fixed](../refusing-misses.md#a-disk-that-crawls). With 100 ms for each read of the disk, most of a batch of 200 reads is refused. With
 writes at 0.5 MB/s, compaction falls behind until appends are refused. The tests are
 `slow_disk_refuses_reads.py` and `slow_disk_stops_appends.py`.
 
@@ -21,10 +21,3 @@ refused. It does not cover reads on the pool of threads. The second let a late c
 after 4 s, and skip the disk for 36 s. Still 8 appends were refused in 100 s. The likely reason is that
 the cache was told of lateness only for memory and disk space, and not for the depth that holds appends
 back.
-
-## What is left to try
-
-Tell the cache when a tenant nears that depth, and repeat the second attempt. For reads, bound the whole
-wait for the disk. That contradicts
-`a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_store`, and must be measured under
-overload, where it could flood the store.

@@ -4,13 +4,14 @@
 //! between them without fragmentation. An [`Arena`] cuts chunks into buffers of any size.
 //! A [`Meter`] counts the bytes that some kind of work holds.
 //! A [`Pool`] shares a budget fairly, and the [`MemoryAccount`] keeps the whole process within its budget.
+//! A [`Debt`] says how far compaction is behind.
 //! A [`ReadQueue`] orders a backlog of reads, and a [`SuspendDetector`] tells when the machine itself has stood still.
 
 mod account;
 mod arena;
 mod chunk_pool;
-mod core_yield;
 mod cpu_prefetch;
+mod debt;
 mod meter;
 mod pool;
 mod read_queue;
@@ -20,10 +21,10 @@ mod token_bucket;
 pub use account::{Expected, MemoryAccount, PROCESS_MEMORY};
 pub use arena::{Arena, Buffer};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
-pub use core_yield::{set_background_behind, yield_core, yield_core_unless_behind};
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
+pub use debt::{Debt, DebtGauge};
 pub use meter::{Charge, Meter};
 pub use pool::{Holder, Pool, Reservation};
-pub use read_queue::{Next, ReadQueue, TenantQueue};
+pub use read_queue::{Next, ReadQueue};
 pub use suspend::{Clock, Clocks, SuspendDetector};
 pub use token_bucket::TokenBucket;

@@ -1,4 +1,4 @@
-//! Reads that wait: those of one connection for the processor, or those of a server for a thread that calls the disk.
+//! The reads of one connection that wait for the processor.
 //!
 //! A connection takes requests out of its socket faster than it answers them, so that they can be
 //! ordered here. It stops when the queue is long. Reads beyond that stay with their client, where
@@ -7,7 +7,7 @@
 //!
 //! - Tenants take turns (round robin), so a flood delays another tenant by one read at a time.
 //! - A tenant's reads are served oldest first while its queue is short. Once its oldest read has
-//!   waited for `STANDING_MS`, they are served newest first (adaptive LIFO, from Maurer's "Fail at
+//!   waited for [`STANDING`], they are served newest first (adaptive LIFO, from Maurer's "Fail at
 //!   Scale"), so that a backlog does not make every later read late as well.
 //! - A read whose deadline has passed is handed back to be refused, in its tenant's turn.
 
@@ -19,6 +19,8 @@ use foldhash::HashMap;
 use tidewell_types::TenantName;
 use tokio::time::Instant;
 
+/// A tenant whose oldest read has waited this long has a backlog, and not a passing burst.
+const STANDING: Duration = Duration::from_millis(10);
 /// A queue with this many reads takes a few milliseconds to answer.
 const LONG_QUEUE: usize = 256;
 /// One turn in this many still goes to the oldest read. A client sends its reads to the connection
@@ -41,29 +43,28 @@ struct Queued<T> {
 }
 
 /// The reads of one tenant, which are served by adaptive LIFO.
-pub struct TenantQueue<T, const STANDING_MS: u64 = 10> {
+struct TenantQueue<T> {
     /// Oldest first.
     reads: VecDeque<Queued<T>>,
     turns: u32,
 }
 
-/// The reads of several tenants. One whose oldest has waited for `STANDING_MS` has a backlog, and not a
-/// passing burst. The default suits a wait for the processor.
-pub struct ReadQueue<T, const STANDING_MS: u64 = 10> {
+/// The reads of several tenants.
+pub struct ReadQueue<T> {
     /// None is empty.
-    queues: HashMap<TenantName, TenantQueue<T, STANDING_MS>>,
+    queues: HashMap<TenantName, TenantQueue<T>>,
     /// The keys of `queues`, in the order of their next turns.
     order: VecDeque<TenantName>,
     length: usize,
 }
 
-impl<T, const STANDING_MS: u64> Default for ReadQueue<T, STANDING_MS> {
+impl<T> Default for ReadQueue<T> {
     fn default() -> Self {
         ReadQueue { queues: HashMap::default(), order: VecDeque::new(), length: 0 }
     }
 }
 
-impl<T, const STANDING_MS: u64> ReadQueue<T, STANDING_MS> {
+impl<T> ReadQueue<T> {
     /// Whether no read waits.
     pub fn is_empty(&self) -> bool {
         self.order.is_empty()
@@ -79,9 +80,9 @@ impl<T, const STANDING_MS: u64> ReadQueue<T, STANDING_MS> {
         self.length += 1;
         let queue = self.queues.entry(tenant).or_insert_with_key(|tenant| {
             self.order.push_back(tenant.clone());
-            TenantQueue::default()
+            TenantQueue { reads: VecDeque::new(), turns: 0 }
         });
-        queue.push(now, deadline, read);
+        queue.reads.push_back(Queued { arrived: now, deadline, read });
     }
 
     /// Roughly the reads that the next calls of [`ReadQueue::pop`] will hand out.
@@ -89,7 +90,7 @@ impl<T, const STANDING_MS: u64> ReadQueue<T, STANDING_MS> {
         let turns = (0..).flat_map(|round| self.order.iter().map(move |tenant| (round, tenant)));
         turns.take(self.length).filter_map(move |(round, tenant)| {
             let reads = &self.queues[tenant].reads;
-            let is_standing = now >= reads.front()?.arrived + Duration::from_millis(STANDING_MS);
+            let is_standing = now >= reads.front()?.arrived + STANDING;
             let at = if is_standing { reads.len().checked_sub(round + 1)? } else { round };
             Some(&reads.get(at)?.read)
         })
@@ -102,7 +103,7 @@ impl<T, const STANDING_MS: u64> ReadQueue<T, STANDING_MS> {
         };
         let next = entry.get_mut().pop(now);
         self.length -= 1;
-        if entry.get().is_empty() {
+        if entry.get().reads.is_empty() {
             entry.remove();
         } else {
             self.order.push_back(entry.key().clone());
@@ -111,32 +112,13 @@ impl<T, const STANDING_MS: u64> ReadQueue<T, STANDING_MS> {
     }
 }
 
-impl<T, const STANDING_MS: u64> Default for TenantQueue<T, STANDING_MS> {
-    fn default() -> Self {
-        TenantQueue { reads: VecDeque::new(), turns: 0 }
-    }
-}
-
-impl<T, const STANDING_MS: u64> TenantQueue<T, STANDING_MS> {
-    /// Whether no read waits.
-    pub fn is_empty(&self) -> bool {
-        self.reads.is_empty()
-    }
-
-    /// Adds a read that has arrived `now`.
-    pub fn push(&mut self, now: Instant, deadline: Instant, read: T) {
-        self.reads.push_back(Queued { arrived: now, deadline, read });
-    }
-
-    /// Takes the read whose turn it is.
-    pub fn pop(&mut self, now: Instant) -> Option<Next<T>> {
+impl<T> TenantQueue<T> {
+    fn pop(&mut self, now: Instant) -> Option<Next<T>> {
         let oldest = self.reads.front()?;
-        let takes_oldest = now < oldest.arrived + Duration::from_millis(STANDING_MS)
-            || now >= oldest.deadline
-            || {
-                self.turns = (self.turns + 1) % TURNS_PER_OLDEST;
-                self.turns == 0
-            };
+        let takes_oldest = now < oldest.arrived + STANDING || now >= oldest.deadline || {
+            self.turns = (self.turns + 1) % TURNS_PER_OLDEST;
+            self.turns == 0
+        };
         let queued = if takes_oldest { self.reads.pop_front() } else { self.reads.pop_back() }?;
         Some(if now >= queued.deadline {
             Next::Expired(queued.read)
@@ -150,8 +132,6 @@ impl<T, const STANDING_MS: u64> TenantQueue<T, STANDING_MS> {
 mod tests {
     use super::*;
 
-    const STANDING: Duration = Duration::from_millis(10);
-
     const SECOND: Duration = Duration::from_secs(1);
 
     fn push(queue: &mut ReadQueue<u32>, tenant: &str, now: Instant, reads: std::ops::Range<u32>) {
@@ -164,7 +144,7 @@ mod tests {
 
     #[test]
     fn tenants_take_turns_and_a_short_queue_is_served_in_order() {
-        let (mut queue, now) = (ReadQueue::<_>::default(), Instant::now());
+        let (mut queue, now) = (ReadQueue::default(), Instant::now());
         push(&mut queue, "flood", now, 0..4);
         push(&mut queue, "calm", now, 10..12);
         assert_eq!(drain(&mut queue, now), [0, 10, 1, 11, 2, 3].map(Next::Run));
@@ -173,7 +153,7 @@ mod tests {
 
     #[test]
     fn a_backlog_is_served_newest_first_without_starving_its_oldest_read() {
-        let (mut queue, began) = (ReadQueue::<_>::default(), Instant::now());
+        let (mut queue, began) = (ReadQueue::default(), Instant::now());
         push(&mut queue, "a", began, 0..6);
         push(&mut queue, "a", began + STANDING, 6..8);
         assert_eq!(drain(&mut queue, began + STANDING), [7, 6, 5, 0, 4, 3, 2, 1].map(Next::Run));
@@ -181,7 +161,7 @@ mod tests {
 
     #[test]
     fn expired_reads_are_handed_back_in_their_own_tenants_turns() {
-        let (mut queue, began) = (ReadQueue::<_>::default(), Instant::now());
+        let (mut queue, began) = (ReadQueue::default(), Instant::now());
         push(&mut queue, "a", began, 0..2);
         push(&mut queue, "b", began + SECOND, 10..11);
         push(&mut queue, "a", began + SECOND, 2..3);
@@ -193,7 +173,7 @@ mod tests {
     /// in every fourth step.
     #[test]
     fn at_four_times_capacity_a_calm_tenant_hardly_waits_and_no_turn_is_wasted() {
-        let (mut queue, mut now) = (ReadQueue::<_>::default(), Instant::now());
+        let (mut queue, mut now) = (ReadQueue::default(), Instant::now());
         let (mut answered, mut fresh) = (0, 0);
         for step in 0..40_000 {
             now += Duration::from_micros(100);

@@ -408,6 +408,7 @@ impl Tenant {
         let is_read = matches!(request, Request::Tenant { operation: Operation::Read { .. }, .. });
         let read = is_read.then(|| ReadOptions {
             origin: self.origin(timing.began),
+            was_refused: timing.was_overloaded,
             now: timing.started,
             reminder: timing.started + SLOW_CALL,
         });
@@ -495,16 +496,18 @@ impl Tenant {
             // even if the answer to the last one is late.
             let left = run.cutoff.saturating_duration_since(started);
             let wait = LONGEST_WAIT.min(if run.last.is_none() { left / 2 } else { left });
-            let setback =
-                match attempt(owner.clone(), Timing { began, started, wait, deadline }).await {
-                    Ok(answer) => {
-                        if is_budgeted {
-                            owner.retry_budget.record_success(run.has_token);
-                        }
-                        return (Ok(answer), run.retries);
+            let was_overloaded =
+                run.last.as_ref().is_some_and(|it| it.code == ErrorCode::Overloaded);
+            let timing = Timing { began, started, wait, deadline, was_overloaded };
+            let setback = match attempt(owner.clone(), timing).await {
+                Ok(answer) => {
+                    if is_budgeted {
+                        owner.retry_budget.record_success(run.has_token);
                     }
-                    Err(setback) => setback,
-                };
+                    return (Ok(answer), run.retries);
+                }
+                Err(setback) => setback,
+            };
             if let Err(error) = Box::pin(self.recover(&mut run, &owner, setback, started)).await {
                 return (Err(error), run.retries);
             }
@@ -621,6 +624,8 @@ pub(crate) struct Timing {
     /// How long the server may be asked to wait.
     pub wait: Duration,
     pub deadline: Instant,
+    /// Whether the last attempt was refused as `overloaded`.
+    pub was_overloaded: bool,
 }
 
 /// The attempts of one request so far.

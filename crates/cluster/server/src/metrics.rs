@@ -42,8 +42,6 @@ pub fn register_refusals(admission: &Admission, registry: &mut Registry) {
     }
     let help = "Reads whose deadline passed while they waited for the processor";
     registry.register("expired_reads", help, admission.expired_reads.clone());
-    let help = "Reads that were queued because their tenant's earlier reads waited for the disk";
-    registry.register("reads_queued_for_disk", help, admission.reads_queued_for_disk.clone());
 }
 
 /// The host, the memory of requests that wait, that of those still arriving, the keys, and what
@@ -102,6 +100,7 @@ impl Collector for Gauges {
                 "Compactions that wait for their turn.",
                 usage.waiting_compactions,
             ),
+            ("compaction_debt_percent", "How far compaction is behind.", usage.debt_percent),
             (
                 "other_memory_bytes",
                 "Memory that is neither log nor cache.",

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -43,8 +43,7 @@ use crate::memory::cache::{CachedIndex, MemoryCache};
 use crate::metrics::Metrics;
 use crate::spill::SpillLog;
 use crate::staging::{Source, Stage, Staging, WriteBehind};
-use tidewell_resources::ChunkPool;
-use tidewell_resources::Meter;
+use tidewell_resources::{ChunkPool, DebtGauge, Meter};
 
 /// A layer this small is read whole with its table, since that is one I/O either way.
 const ONE_READ_BYTES: u64 = 16 << 10;
@@ -460,7 +459,6 @@ impl LayerCache {
         let is_behind = self.stage.slow.bytes() > 0;
         let most_bytes = if is_behind { self.stage.buffer_bytes } else { u64::MAX };
         self.stage.write_behind.set_room(unused_bytes, most_bytes);
-        self.disk_cache.queue.are_writes_late.store(self.stage.write_behind.is_late(), Relaxed);
     }
 
     /// The part of [`LayerCache::staged_bytes`] which waits to be written to the disk.
@@ -468,19 +466,15 @@ impl LayerCache {
         self.stage.unwritten.bytes()
     }
 
-    /// Says whether compaction is late, and so gets its whole share of the disk.
-    pub fn set_compaction_late(&self, is_late: bool) {
-        self.disk_cache.queue.is_compaction_late.store(is_late, Relaxed);
+    /// How far compaction is behind, which sets its share of the disk. The cache only reads it.
+    pub fn debt(&self) -> &DebtGauge {
+        &self.disk_cache.queue.debt
     }
 
-    /// Says whether it is late to free the disk or memory, so that most downloads would be in vain.
-    pub fn set_room_overdrawn(&self, is_overdrawn: bool) {
-        self.disk_cache.queue.is_room_overdrawn.store(is_overdrawn, Relaxed);
-    }
-
-    /// What [`LayerCache::set_compaction_late`] last said.
-    pub fn is_compaction_late(&self) -> bool {
-        self.disk_cache.queue.is_compaction_late.load(Relaxed)
+    /// Whether the disk can take a further miss of `tenant` from this thread, which may wait for so long.
+    /// A request that it cannot take should be refused before it begins.
+    pub fn can_serve_miss(&self, tenant: &TenantName, patience: Duration) -> bool {
+        self.disk_cache.queue.is_in_time(tenant, patience)
     }
 
     /// Whether the disk has stopped answering. Nothing waits for it meanwhile.
@@ -632,7 +626,8 @@ impl LayerCache {
                 return Ok(Sourced { value, waited_on_store });
             }
             // The store's lane for background work is for bulk, and gives only 2,000 small reads a second.
-            let is_urgent = range.end - range.start <= ONE_READ_BYTES && self.is_compaction_late();
+            let is_urgent =
+                range.end - range.start <= ONE_READ_BYTES && self.debt().get().is_late();
             let priority = if is_urgent { Priority::Reader } else { priority };
             let value = Box::pin(self.fetcher.fetch_range(layer, range, priority)).await?;
             return Ok(Sourced { value, waited_on_store: true });

@@ -32,7 +32,7 @@ pub use fetch::prefetcher::{PrefetchFor, Prefetcher};
 pub use io::file_system::{DirectoryId, FileSystem, LocalFiles, OpenFile};
 pub use io::late_files::LateFiles;
 pub use io::mount::Mount;
-pub use io::uring::{drive_disk_reads, has_disk_backlog, serve_disk_reads, wait_for_disk_backlog};
+pub use io::uring::{drive_disk_reads, serve_disk_reads};
 pub use location::Location;
 pub use memory::cache::CachedIndex;
 pub use spill::SpillLog;

@@ -13,6 +13,7 @@ use crate::extent::ExtentKey;
 pub struct Metrics {
     pub table_misses: Counter,
     pub disk_reads: Counter,
+    pub queued_reads: Counter,
     pub ranged_fetches: Counter,
     pub downloaded_bytes: Counter,
     pub prefetched_bytes: Counter,
@@ -43,6 +44,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("table_misses", "Tables that a read did not find in memory", &self.table_misses),
             ("disk_reads", "Reads of local files", &self.disk_reads),
+            ("reads_queued_for_disk", "Reads that found the disk busy", &self.queued_reads),
             ("ranged_fetches", "Ranges of layers asked of the store", &self.ranged_fetches),
             ("downloaded_bytes", "Bytes of whole extents downloaded", &self.downloaded_bytes),
             ("prefetched_bytes", "Bytes downloaded on a heat map's word", &self.prefetched_bytes),

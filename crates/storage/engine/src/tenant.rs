@@ -61,8 +61,6 @@ pub struct UnfinishedRead {
     missing: Places,
     /// The work that has been done in the present time slice.
     records: usize,
-    /// How long it had queued for the disk before it began.
-    queued: Duration,
     depth: Depth,
 }
 
@@ -70,11 +68,6 @@ impl UnfinishedRead {
     /// What the read of so many `pages` may keep while it waits, beyond what a shallow one does.
     pub fn extra_bytes(&self, pages: usize) -> usize {
         self.depth.memory_bytes(self.missing.len() + pages - self.tried)
-    }
-
-    /// Takes the time for which it has `queued` for the disk out of its wait for storage.
-    pub fn after_waiting(self, queued: Duration) -> UnfinishedRead {
-        UnfinishedRead { queued, ..self }
     }
 }
 
@@ -210,6 +203,11 @@ impl Tenant {
             && pages.iter().all(|&page| reader.pages.lacks(page, Cursor::Base, lsn).is_none())
     }
 
+    /// Whether the disk would serve a further miss from this thread in time, if that can wait for so long.
+    pub fn can_serve_miss(&self, patience: Duration) -> bool {
+        self.0.context.cache.can_serve_miss(&self.0.namespace.tenant, patience)
+    }
+
     /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
     /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested, and then
     /// for the disk and the store for up to `wait` or 10 s, whichever is longer.
@@ -253,24 +251,19 @@ impl Tenant {
             return Ok(None);
         }
         let records = slice.records();
-        let (view, queued) = (Arc::clone(&view), Duration::ZERO);
+        let view = Arc::clone(&view);
         let depth = Depth::at(&view, lsn);
-        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, queued, depth }))
+        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, depth }))
     }
 
     /// The rest of a read, for the same pages, buffers and flags as it began with.
     pub async fn finish_read(
         &self,
-        UnfinishedRead { mut view, lsn, mut tried, mut missing, records, queued, depth }: UnfinishedRead,
+        UnfinishedRead { view, lsn, mut tried, mut missing, records, depth }: UnfinishedRead,
         pages: &mut [(PageNo, &mut Page, bool)],
         is_packed: &mut [bool],
         wait: Duration,
     ) -> Result<(), Error> {
-        if !queued.is_zero() {
-            // New images may spare it many layers by now.
-            view =
-                Some(self.0.reader.view.load_full()).filter(|it| it.horizon <= lsn).unwrap_or(view);
-        }
         let mut slice = TimeSlice::of_request();
         slice.deep_turns = depth.turns(pages.len());
         let slice = &slice;
@@ -291,8 +284,7 @@ impl Tenant {
             let reads = pages.map(|(_, it)| self.read_missing(&view, lsn, it.0, it.1, slice));
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
-        let limit = wait.max(STORAGE_WAIT.saturating_sub(queued));
-        self.wait_for_storage(slice, limit, pin!(read)).await?;
+        self.wait_for_storage(slice, wait.max(STORAGE_WAIT), pin!(read)).await?;
         if self.0.context.config.verifies_reads {
             for (at, (page, out, _)) in pages.iter().enumerate() {
                 let answer = (&**out, is_packed.get(at) == Some(&true));

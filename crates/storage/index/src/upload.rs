@@ -217,7 +217,7 @@ impl Upload {
             bytes -= taken.len();
             (!taken.is_empty()).then_some(taken)
         };
-        let payload = Payload::yielding(self.unsent.iter_mut().filter_map(take).collect());
+        let payload = Payload::new(self.unsent.iter_mut().filter_map(take).collect());
         self.unsent.retain(|piece| !piece.is_empty());
         self.taken_checksum = payload.checksum_after(self.taken_checksum);
         payload

@@ -1,7 +1,7 @@
-//! Sends a large request's body in slices, and offers the core to other threads between them.
+//! Sends a large request's body in slices, between which the kernel can give the core to another thread.
 //!
 //! `object_store` gives each part to the socket whole. The kernel then copies up to 4 MB in one call,
-//! which keeps a read thread off that core for over a millisecond.
+//! which keeps ingest off that core for over a millisecond.
 
 use std::convert::Infallible;
 
@@ -10,13 +10,13 @@ use http_body_util::BodyExt;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
 use reqwest::{Body, Client};
 
-use crate::payload::yielding_slices;
+use crate::payload::slices;
 
 /// Sends `request`, whose headers must state its length.
 pub(crate) async fn send(client: &Client, request: HttpRequest) -> Result<HttpResponse, HttpError> {
     let (head, body) = request.into_parts();
     let pieces = body.into_data_stream().collect::<Vec<_>>().await;
-    let slices = yielding_slices(pieces.into_iter().collect::<Result<_, _>>()?);
+    let slices = slices(pieces.into_iter().collect::<Result<_, _>>()?);
     let body = Body::wrap_stream(stream::iter(slices).map(Ok::<_, Infallible>));
     let request = client.request(head.method, head.uri.to_string()).headers(head.headers);
     let reply = http::Response::from(request.body(body).send().await.map_err(failed)?);

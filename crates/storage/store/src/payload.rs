@@ -3,9 +3,8 @@
 use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use tidewell_resources::yield_core_unless_behind;
 
-/// Sending or hashing this much takes about 0.1 ms.
+/// Sending this much takes about 0.1 ms.
 pub(crate) const SLICE_BYTES: usize = 256 << 10;
 
 /// What one PUT or one part of a multipart upload carries. Cloning does not copy the bytes.
@@ -27,13 +26,6 @@ impl Payload {
         Payload { pieces, checksum: digest.finalize() as u32 }
     }
 
-    /// As [`Payload::new`], but offers the core to other threads meanwhile. The caller must hold no lock.
-    pub fn yielding(pieces: Vec<Bytes>) -> Payload {
-        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        yielding_slices(pieces.clone()).for_each(|slice| digest.update(&slice));
-        Payload { pieces, checksum: digest.finalize() as u32 }
-    }
-
     /// The number of bytes.
     pub fn bytes(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.len() as u64).sum()
@@ -48,7 +40,7 @@ impl Payload {
     /// not have this digest either, so a store that verifies either refuses the same writes.
     pub(crate) fn sha256(&self) -> Vec<u8> {
         let mut context = Context::new(&SHA256);
-        yielding_slices(self.pieces.clone()).for_each(|slice| context.update(&slice));
+        self.pieces.iter().for_each(|piece| context.update(piece));
         if !self.has_checksum(self.checksum) {
             context.update(b"wrong");
         }
@@ -72,14 +64,10 @@ impl From<Bytes> for Payload {
     }
 }
 
-/// The bytes of `pieces` in slices of up to [`SLICE_BYTES`]. Other threads are offered the core before
-/// each full slice.
-pub(crate) fn yielding_slices(pieces: Vec<Bytes>) -> impl Iterator<Item = Bytes> {
+/// The bytes of `pieces` in slices of up to [`SLICE_BYTES`].
+pub(crate) fn slices(pieces: Vec<Bytes>) -> impl Iterator<Item = Bytes> {
     pieces.into_iter().flat_map(|mut piece| {
         std::iter::from_fn(move || {
-            if piece.len() >= SLICE_BYTES {
-                yield_core_unless_behind();
-            }
             (!piece.is_empty()).then(|| piece.split_to(piece.len().min(SLICE_BYTES)))
         })
     })
@@ -94,7 +82,7 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(1);
         let pieces = [0, 1, SLICE_BYTES, 3 * SLICE_BYTES + 7]
             .map(|bytes| Bytes::from_iter((0..bytes).map(|_| random.u8(..))));
-        let slices = Vec::from_iter(yielding_slices(pieces.to_vec()));
+        let slices = Vec::from_iter(slices(pieces.to_vec()));
         assert!(slices.iter().all(|slice| (1..=SLICE_BYTES).contains(&slice.len())));
         assert!(slices.concat() == pieces.concat());
     }

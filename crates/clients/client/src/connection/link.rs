@@ -37,6 +37,7 @@ const PROBE_ID: u64 = 2;
 pub(crate) struct ReadOptions {
     /// Decides its turn if it has to wait for the window.
     pub origin: Origin,
+    pub was_refused: bool,
     pub now: Instant,
     /// When its caller wants to hear that it is slow.
     pub reminder: Instant,
@@ -227,9 +228,11 @@ impl Link {
             outcome: None,
         };
         match read {
-            Some(ReadOptions { origin, now, .. }) if !state.window.admits(origin.began, now) => {
+            Some(ReadOptions { origin, was_refused, now, .. })
+                if !state.window.admits(origin.began, now) =>
+            {
                 let (place, key) = (QueueKey { origin, serial: id }, state.calls.vacant_key());
-                state.window.enqueue(place, key, work(request));
+                state.window.enqueue(place, key, work(request), was_refused);
                 call.unsent = Some(Box::new(Unsent { place, request: request.clone() }));
             }
             _ => {

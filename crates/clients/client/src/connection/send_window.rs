@@ -12,7 +12,9 @@
 //!   them. They too might be waiting for log or for the store, so the count starts again now and
 //!   then. Each `overloaded` on the connection halves this limit, and time raises it again (AIMD).
 //!
-//! New reads go before old ones, except that one old read may always be in flight.
+//! New reads go before old ones, except that one old read may always be in flight. Old reads that the
+//! server has refused as `overloaded` go last. They are misses, and most of the others are hits, which
+//! would otherwise wait behind them for as long as the disk is overloaded.
 
 use std::time::Duration;
 
@@ -47,9 +49,11 @@ pub(super) struct SendWindow<T> {
     reached_pages: u64,
     /// The receipt of the probe, while one is in flight.
     probe: Option<Receipt>,
-    /// Reads that wait, each with its pages. One moves to the backlog when it turns out to be old.
-    new: FairQueue<(T, u64)>,
-    backlog: FairQueue<(T, u64)>,
+    /// Reads that wait, each with its pages and whether it has been refused. One moves to the backlog
+    /// when it turns out to be old.
+    new: FairQueue<(T, u64, bool)>,
+    /// Those that have not been refused, and those that have.
+    backlog: [FairQueue<(T, u64)>; 2],
     /// The unanswered pages of the backlog that were sent since `backlog_count_start`.
     backlog_pages: u64,
     /// When that count began, and `sent_pages` at that time.
@@ -65,7 +69,7 @@ impl<T> SendWindow<T> {
             reached_pages: 0,
             probe: None,
             new: FairQueue::default(),
-            backlog: FairQueue::default(),
+            backlog: Default::default(),
             backlog_pages: 0,
             backlog_count_start: None,
             last_overload: None,
@@ -74,7 +78,11 @@ impl<T> SendWindow<T> {
 
     /// About how many pages the server has yet to reach, including those that wait here.
     pub fn queue_length(&self) -> u64 {
-        self.sent_pages - self.reached_pages + (self.new.len() + self.backlog.len()) as u64
+        self.sent_pages - self.reached_pages + (self.new.len() + self.backlog_len()) as u64
+    }
+
+    fn backlog_len(&self) -> usize {
+        self.backlog.iter().map(FairQueue::len).sum()
     }
 
     fn is_full(&self) -> bool {
@@ -101,13 +109,15 @@ impl<T> SendWindow<T> {
     }
 
     /// Has a read wait until [`SendWindow::send_next`] returns it.
-    pub fn enqueue(&mut self, key: QueueKey, read: T, pages: u64) {
-        self.new.push(key, (read, pages));
+    pub fn enqueue(&mut self, key: QueueKey, read: T, pages: u64, was_refused: bool) {
+        self.new.push(key, (read, pages, was_refused));
     }
 
     /// Forgets a read that waits.
     pub fn cancel(&mut self, key: QueueKey) {
-        self.new.remove(key).or_else(|| self.backlog.remove(key));
+        if self.new.remove(key).is_none() {
+            self.backlog.iter_mut().find_map(|queue| queue.remove(key));
+        }
     }
 
     /// Takes the read that is to be sent now, if the limits allow one.
@@ -118,18 +128,18 @@ impl<T> SendWindow<T> {
         if self.backlog_count_start.take_if(|(start, _)| is_old(*start, now)).is_some() {
             self.backlog_pages = 0;
         }
-        while (self.backlog_pages > 0 || self.backlog.is_empty())
-            && let Some((key, (read, pages))) = self.new.pop()
+        while (self.backlog_pages > 0 || self.backlog_len() == 0)
+            && let Some((key, (read, pages, was_refused))) = self.new.pop()
         {
             if !is_old(key.origin.began, now) {
                 return Some((read, self.send(pages)));
             }
-            self.backlog.push(key, (read, pages));
+            self.backlog[usize::from(was_refused)].push(key, (read, pages));
         }
         if self.backlog_pages >= self.backlog_limit(now) {
             return None;
         }
-        let (_, (read, pages)) = self.backlog.pop_from_backlog()?;
+        let (_, (read, pages)) = self.backlog.iter_mut().find_map(FairQueue::pop_from_backlog)?;
         self.backlog_count_start.get_or_insert((now, self.sent_pages));
         self.backlog_pages += pages;
         Some((read, Receipt { backlog_pages: pages, ..self.send(pages) }))
@@ -145,7 +155,7 @@ impl<T> SendWindow<T> {
     }
 
     pub fn has_waiting_reads(&self) -> bool {
-        !self.new.is_empty() || !self.backlog.is_empty()
+        !self.new.is_empty() || self.backlog_len() > 0
     }
 
     pub fn record_answer(&mut self, receipt: Receipt) {
@@ -171,7 +181,7 @@ impl<T> SendWindow<T> {
     /// When a read that waits may be sent even though no answer has come.
     pub fn alarm(&self) -> Option<Instant> {
         let (start, _) = self.backlog_count_start?;
-        (!self.backlog.is_empty() && !self.is_full()).then_some(start + PROMPT_ANSWER)
+        (self.backlog_len() > 0 && !self.is_full()).then_some(start + PROMPT_ANSWER)
     }
 }
 
@@ -188,7 +198,12 @@ mod tests {
     /// Reads of one page, which are named by their serial numbers.
     fn enqueue(window: &mut SendWindow<u64>, began: Instant, serials: std::ops::Range<u64>) {
         for serial in serials {
-            window.enqueue(QueueKey { origin: Origin { tenant: 0, began }, serial }, serial, 1);
+            window.enqueue(
+                QueueKey { origin: Origin { tenant: 0, began }, serial },
+                serial,
+                1,
+                false,
+            );
         }
     }
 
@@ -250,6 +265,18 @@ mod tests {
         assert!(window.admits(now, now));
         let sent = [1, 2, 1000].map(|n| send_all(&mut window, now + n * PROMPT_ANSWER).len());
         assert_eq!(sent, [2, 3, BACKLOG_PAGES as usize]);
+    }
+
+    #[test]
+    fn old_reads_that_have_not_been_refused_pass_newer_ones_that_have() {
+        let (mut window, start) = (SendWindow::new(), Instant::now());
+        enqueue(&mut window, start, 0..10);
+        for serial in 10..1000 {
+            let origin = Origin { tenant: 0, began: start + PROMPT_ANSWER };
+            window.enqueue(QueueKey { origin, serial }, serial, 1, true);
+        }
+        let sent = send_all(&mut window, start + 2 * PROMPT_ANSWER);
+        assert_eq!(sent.iter().take(11).filter(|it| it.0 < 10).count(), 10);
     }
 
     #[test]

@@ -179,7 +179,7 @@ impl SendTask {
         let timing = |append: &Operation, wait| {
             let started = Instant::now();
             let deadline = started + transfer_time(append) + APPEND_WAIT + wait;
-            Timing { began: started, started, wait, deadline }
+            Timing { began: started, started, wait, deadline, was_overloaded: false }
         };
         let mut previous = self.state.progress().durable;
         while let Some(Appends { first, pipelined, end }) = self.state.appends_after(previous) {
@@ -253,7 +253,7 @@ impl SendTask {
             Ok(owner) => owner,
             Err(error) => return self.note(error).await,
         };
-        let timing = Timing { began: started, started, wait, deadline };
+        let timing = Timing { began: started, started, wait, deadline, was_overloaded: false };
         let flush = match operation {
             Operation::Flush { through } => Some((through, self.state.next_action()?)),
             _ => None,

@@ -24,7 +24,7 @@ const RESERVE_SHARE: u64 = 16;
 /// For example, reads that wait for log must leave room for the appends that bring it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WaitKind {
-    /// A read that has not begun, and so has no buffers. It waits for its turn on the processor or the disk.
+    /// A read that has not begun, and so has no buffers. It waits for its turn on the processor.
     QueuedRead,
     /// A read that waits for the disk or the store, a large read from its admission on, or the
     /// answer of either while that waits for its socket.

@@ -59,8 +59,6 @@ pub struct Admission {
     pub refused: [Counter; WaitKind::REFUSAL_LABELS.len()],
     /// How many reads reached their deadline in a queue.
     pub expired_reads: Counter,
-    /// Reads that had to queue before they could ask the disk.
-    pub reads_queued_for_disk: Counter,
     shares: Mutex<HashMap<Holder, Weak<Holdings>>>,
 }
 
@@ -72,7 +70,6 @@ impl Admission {
             waiting: WaitBudgets::new(waiting_bytes),
             refused: Default::default(),
             expired_reads: Counter::default(),
-            reads_queued_for_disk: Counter::default(),
             shares: Mutex::default(),
         }
     }

@@ -25,8 +25,6 @@ pub struct Read {
     pub arrived: Instant,
     /// Until when it may wait for its tenant to be attached and its position to be ingested.
     pub wait_until: Instant,
-    /// When it first had to queue for the disk, which counts towards its wait for storage.
-    pub queued_for_disk: Option<Instant>,
     /// The memory for its answer, if that was reserved when it was admitted.
     pub reserved: Option<Reservation>,
     /// Whether its answer may hold packed pages.
@@ -97,10 +95,7 @@ impl Read {
     ) -> Result<Answer, Error> {
         let mut pages = self.pages_in(&mut begun.buffer);
         let wait = self.wait_until.saturating_duration_since(Instant::now());
-        let queued = self.queued_for_disk.map_or(Duration::ZERO, |since| since.elapsed());
-        tenant
-            .finish_read(unfinished.after_waiting(queued), &mut pages, &mut begun.is_packed, wait)
-            .await?;
+        tenant.finish_read(unfinished, &mut pages, &mut begun.is_packed, wait).await?;
         let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
         Ok(self.answer(id, tenant, begun, &waited_on_store))
     }

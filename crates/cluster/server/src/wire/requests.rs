@@ -2,14 +2,15 @@
 //!
 //! ```text
 //!   read ──► admit ──► queue for the processor ──► run ──► answer
-//!                       ▲  (skipped when idle)     │ │ │     ▲
-//!                       └── wait for log, attach ◄─┘ │ └► wait for the disk or the store
-//!                                                    ▼       ▲
-//!                       queue for the disk, if the tenant has a backlog there
+//!                       ▲  (skipped when idle)     │ │       ▲
+//!                       └── wait for log, attach ◄─┘ └► wait for the disk or the store
 //! ```
 //!
-//! Both queues hold reads that have not begun. Those take little memory, expire at their deadlines
+//! The queue holds reads that have not begun. Those take little memory, expire at their deadlines
 //! and are served newest first when the queue stands.
+//!
+//! **A hit never waits for a miss.** A miss leaves the queue as soon as its turn comes. It begins if the
+//! disk can serve it in time, and is refused otherwise. So misses fill neither that queue nor its budget.
 //!
 //! Waiting reads are futures that the connection polls itself, and not tasks of the runtime. So a
 //! connection does a bounded amount of work in each *turn*, however many of its reads wake up at
@@ -20,7 +21,6 @@ mod log;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
@@ -28,18 +28,16 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewell_auth::Grant;
 use tidewell_auth::serving::Lease;
-use tidewell_cache::{has_disk_backlog, wait_for_disk_backlog};
 use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
-use tidewell_resources::{Next, ReadQueue, TenantQueue};
+use tidewell_resources::{Next, ReadQueue};
 use tidewell_types::{Error, PageNo, TenantName};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use self::log::LogAnswer;
 use crate::admission::budget::{Reservation, WaitKind};
@@ -54,11 +52,8 @@ use crate::wire::prefetch::Prefetched;
 /// request takes one step, and one more for each [`STEP_TIME`] that it lasts.
 const STEPS_PER_TURN: u32 = 48;
 const STEP_TIME: Duration = Duration::from_micros(10);
-/// A read may queue for the processor this long, even if it asked not to wait for log.
+/// A read may queue for the processor or the disk this long, even if it asked not to wait for log.
 const SHORTEST_QUEUE_DEADLINE: Duration = Duration::from_secs(1);
-/// A tenant's queue for the disk gets a turn at least this often, in which it finds out whether
-/// reads have expired or the attachment has ended.
-const LONGEST_DISK_TURN: Duration = Duration::from_millis(250);
 /// What the future of a waiting request takes, and that of each page which it is building.
 const FUTURE_BYTES: usize = 2 << 10;
 
@@ -71,8 +66,6 @@ enum Resumed {
     Refused(u64, Error),
     /// Its tenant is attached and its position is ingested, so it goes back into the queue.
     Ready(u64, Read),
-    /// One read of this tenant's queue for the disk may begin.
-    DiskTurn(TenantName),
 }
 
 /// How many more steps the present turn allows. Clones share the count, and one thread uses them.
@@ -112,9 +105,6 @@ pub struct Requests {
     /// Whether the connection runs on a thread that answers reads.
     pub is_among_reads: bool,
     queue: ReadQueue<QueuedRead>,
-    /// None is empty. Each waits for its turn among `waiting_reads`, or else is in `disk_turns`.
-    disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
-    disk_turns: VecDeque<TenantName>,
     /// One of them never ends. The set wakes its task again whenever it has polled all that it has,
     /// which would cost a lone miss an empty turn.
     waiting_reads: FuturesUnordered<BoxFuture<'static, Resumed>>,
@@ -130,8 +120,6 @@ impl Requests {
             outbox: Outbox::default(),
             is_among_reads: false,
             queue: ReadQueue::default(),
-            disk_queues: HashMap::default(),
-            disk_turns: VecDeque::new(),
             waiting_reads: FuturesUnordered::from_iter([pending().boxed()]),
             log_tasks: JoinSet::new(),
             steps: Steps(Arc::new(STEPS_PER_TURN.into())),
@@ -140,10 +128,7 @@ impl Requests {
 
     /// Whether every request that was admitted has its answer in the outbox.
     pub fn are_all_answered(&self) -> bool {
-        self.queue.is_empty()
-            && self.disk_queues.is_empty()
-            && self.waiting_reads.len() == 1
-            && self.log_tasks.is_empty()
+        self.queue.is_empty() && self.waiting_reads.len() == 1 && self.log_tasks.is_empty()
     }
 
     /// Whether the connection should receive more. If not, it has reads to run or answers to send.
@@ -207,17 +192,14 @@ impl Requests {
         let mut prefetched = Prefetched::default();
         while !self.is_turn_over() {
             let has_resumed = self.resume_a_read(context, now);
-            let disk_turn = self.disk_turns.pop_front();
-            let has_worked = has_resumed || disk_turn.is_some();
-            if let Some(tenant) = disk_turn {
-                self.take_disk_turn(tenant, now);
-            }
             let coming = self.queue.coming(now).map(|(_, Read { target, lsn, pages, .. }, _)| {
                 (target.tenant.as_str(), *lsn, pages.iter().copied())
             });
             prefetched.before_read(&self.server.host, coming);
-            let Some(next) = self.queue.pop(now) else { if has_worked { continue } else { break } };
-            self.run_or_expire(next, false);
+            let Some(next) = self.queue.pop(now) else {
+                if has_resumed { continue } else { break }
+            };
+            self.run_or_expire(next);
         }
         Ok(())
     }
@@ -267,12 +249,11 @@ impl Requests {
             pages,
             arrived: now,
             wait_until: now + wait,
-            queued_for_disk: None,
             reserved,
             may_pack: frame.accepts_packed_pages(),
         };
         if self.runs_arrivals_at_once() {
-            return self.run(id, read, false);
+            return self.run(id, read);
         }
         self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
         tracing::trace!(target: "overload", "queueing a read");
@@ -281,60 +262,17 @@ impl Requests {
     }
 
     fn enqueue(&mut self, id: u64, read: Read, now: Instant) {
-        let (tenant, (deadline, queued)) =
-            (read.target.tenant.clone(), self.charge_for_queue(id, read, now));
-        self.queue.push(tenant, now, deadline, queued);
-    }
-
-    fn enqueue_for_disk(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
-        let (tenant, now) = (read.target.tenant.clone(), Instant::now());
-        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
-        read.queued_for_disk.get_or_insert(now);
-        self.server.admission.reads_queued_for_disk.inc();
-        if !self.disk_queues.contains_key(&tenant) {
-            self.wait_for_disk_turn(tenant.clone());
-        }
-        let (deadline, queued) = self.charge_for_queue(id, read, now);
-        self.disk_queues.entry(tenant).or_default().push(now, deadline, queued);
-        Ok(())
-    }
-
-    /// Reserves the memory of a read that is about to be queued, and gives its deadline.
-    fn charge_for_queue(&mut self, id: u64, read: Read, now: Instant) -> (Instant, QueuedRead) {
         // A queue's storage may be twice its length.
         let bytes = 2 * size_of::<QueuedRead>() + size_of_val::<[PageNo]>(&read.pages);
-        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
-        (read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE), (id, read, reservation))
+        let tenant = read.target.tenant.clone();
+        let reservation = self.reserve(WaitKind::QueuedRead, &tenant, bytes);
+        let deadline = read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE);
+        self.queue.push(tenant, now, deadline, (id, read, reservation));
     }
 
-    fn wait_for_disk_turn(&mut self, tenant: TenantName) {
-        let turn = Box::pin(async move {
-            // The queue's reads must be refused in time even if the disk never answers.
-            let _ = timeout(LONGEST_DISK_TURN, wait_for_disk_backlog(&tenant)).await;
-            Resumed::DiskTurn(tenant)
-        });
-        self.waiting_reads.push(Box::pin(self.steps.clone().limit(turn)));
-    }
-
-    fn take_disk_turn(&mut self, tenant: TenantName, now: Instant) {
-        let mut queue = self.disk_queues.remove(&tenant).expect("a queue waited for this turn");
-        let next = queue.pop(now).expect("no queue is empty");
-        // Refusing a read takes nothing of the disk, so it does not use up the turn.
-        let keeps_turn = match &next {
-            Next::Run((_, read, _)) => !matches!(read.tenant_if_ready(&self.server), Ok(Some(_))),
-            Next::Expired(_) => true,
-        };
-        self.run_or_expire(next, true);
-        if queue.is_empty() {
-            return;
-        }
-        self.disk_queues.insert(tenant.clone(), queue);
-        if keeps_turn { self.disk_turns.push_back(tenant) } else { self.wait_for_disk_turn(tenant) }
-    }
-
-    fn run_or_expire(&mut self, next: Next<QueuedRead>, has_disk_turn: bool) {
+    fn run_or_expire(&mut self, next: Next<QueuedRead>) {
         let (id, ran) = match next {
-            Next::Run((id, read, _)) => (id, self.run(id, read, has_disk_turn)),
+            Next::Run((id, read, _)) => (id, self.run(id, read)),
             Next::Expired((id, ..)) => {
                 self.steps.spend_since(Instant::now());
                 self.server.admission.expired_reads.inc();
@@ -344,30 +282,24 @@ impl Requests {
         self.refuse_on_error(id, ran);
     }
 
-    fn run(&mut self, id: u64, read: Read, has_disk_turn: bool) -> Result<(), Error> {
+    fn run(&mut self, id: u64, read: Read) -> Result<(), Error> {
         let began = Instant::now();
-        let started = self.start_read(id, read, has_disk_turn);
+        let started = self.start_read(id, read);
         self.steps.spend_since(began);
         started
     }
 
-    /// Answers a read at once if it can. One that would have to wait and has no room for that is
-    /// refused before it has asked anything of the disk or the store.
-    fn start_read(&mut self, id: u64, read: Read, has_disk_turn: bool) -> Result<(), Error> {
+    /// Answers a read at once if it can. One that would have to wait and has no room or no time for
+    /// that is refused before it has asked anything of the disk or the store.
+    fn start_read(&mut self, id: u64, read: Read) -> Result<(), Error> {
         let Some(tenant) = read.tenant_if_ready(&self.server)? else {
             return self.wait_until_ready(id, read);
         };
         let name = &read.target.tenant;
-        if !has_disk_turn
-            && (self.disk_queues.contains_key(name) || has_disk_backlog(name))
-            && !tenant.has_cached(read.lsn, &read.pages)
-        {
-            return self.enqueue_for_disk(id, read);
-        }
-        if read.reserved.is_none()
-            && !self.has_room(WaitKind::ActiveRead, &read.target.tenant)
-            && !tenant.has_cached(read.lsn, &read.pages)
-        {
+        let patience = (read.wait_until - read.arrived).max(SHORTEST_QUEUE_DEADLINE);
+        let may_miss = tenant.can_serve_miss(patience)
+            && (read.reserved.is_some() || self.has_room(WaitKind::ActiveRead, name));
+        if !may_miss && !tenant.has_cached(read.lsn, &read.pages) {
             return Err(self.no_room(WaitKind::ActiveRead));
         }
         // A frugal connection keeps only one page that no budget has admitted.
@@ -421,7 +353,6 @@ impl Requests {
             Resumed::Answered(answer) => self.outbox.push_answer(answer, true),
             Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
             Resumed::Ready(id, read) => self.enqueue(id, read, now),
-            Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
         }
         true
     }

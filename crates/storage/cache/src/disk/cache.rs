@@ -30,7 +30,7 @@ use crate::disk::watchdog::{TICK, Watchdog};
 use crate::error::Error;
 use crate::extent::{Extent, ExtentFile, ExtentKey, size_class};
 use crate::io::queue::{Class, DiskQueue, Request, Turn};
-use crate::io::uring::{Opener, Outcome};
+use crate::io::uring::{self, Opener, Outcome};
 use crate::metrics::Metrics;
 
 /// A reader's larger reads wait in the disk's queue.
@@ -40,8 +40,8 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
 /// A spare goes after one to two of these, unless readers would feel its discard.
 const SPARE_LIFE: Duration = Duration::from_secs(25);
-/// While upkeep is late, a write evicts up to this many smaller files at once.
-const LATE_EVICTIONS: usize = 32;
+/// A write that is late evicts up to this many smaller files at once.
+const EVICTIONS_AT_ONCE: usize = 32;
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -181,6 +181,9 @@ impl DiskCache {
             return Err(Errno::CANCELED.into());
         }
         self.metrics.disk_reads.inc();
+        if uring::is_full() {
+            self.metrics.queued_reads.inc();
+        }
         let (key, bytes) = (file.key, range.end - range.start);
         let class = match priority {
             Priority::Reader => (bytes > SMALL_READ_BYTES).then_some(Class::Deep),
@@ -305,7 +308,7 @@ impl DiskCache {
     async fn put(self: &Arc<Self>, request: &Request, key: ExtentKey, data: Bytes) -> bool {
         let bytes = data.len() as u64;
         while let Some(site) =
-            self.unless_stalled(self.make_room(&request.tenant, key, bytes)).await.flatten()
+            self.unless_stalled(self.make_room(request, key, bytes)).await.flatten()
         {
             let joins_a_bundle = site.neighbour.is_some();
             let Some(written) = self.write(site, data.clone(), request.clone()).await else {
@@ -330,7 +333,7 @@ impl DiskCache {
 
     async fn make_room(
         self: &Arc<Self>,
-        tenant: &TenantName,
+        request: &Request,
         key: ExtentKey,
         bytes: u64,
     ) -> Option<Site> {
@@ -339,7 +342,7 @@ impl DiskCache {
             let room = {
                 let mut extent_table = self.extent_table();
                 extent_table.align_slots(self.disk.sector_bytes());
-                extent_table.reserve(tenant, key)
+                extent_table.reserve(&request.tenant, key)
             };
             match room {
                 Room::Reserved(site) => return Some(site),
@@ -355,8 +358,8 @@ impl DiskCache {
                         self.background.spawn(self.clone().dispose_for_room(removal, disposal)),
                     );
                     let needs_more =
-                        !suits && freed_bytes < bytes && disposals.len() < LATE_EVICTIONS;
-                    if needs_more && self.queue.is_upkeep_late() {
+                        !suits && freed_bytes < bytes && disposals.len() < EVICTIONS_AT_ONCE;
+                    if needs_more && request.has_waited() {
                         continue;
                     }
                     freed_bytes = 0;

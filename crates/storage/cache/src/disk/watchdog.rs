@@ -1,9 +1,9 @@
-//! Notices that the disk has stopped answering. Nothing else in the cache times the disk.
+//! Notices that the disk has stopped answering, or is too slow to be of use.
 //!
 //! A call to the disk is registered here while it is in flight, or for a read on a ring, once it is slow.
-//! The disk has *stalled* once a call
-//! has waited for a few seconds in which no earlier call has ended, and until that call ends. The age
-//! of a call would not do: on a disk that is merely busy, calls grow old while those ahead of them end.
+//! The watchdog times the oldest few dozen. The disk has *stalled* once it has not finished those in a few
+//! seconds, and until it has. The age of any call would not do: on a disk that is merely busy, calls grow
+//! old while hundreds ahead of them end.
 //!
 //! Reads and changes are judged apart, since a frozen file system or a stuck journal still serves reads.
 
@@ -21,6 +21,8 @@ use tokio::time::sleep;
 
 /// Time is counted in these, so that a pause of the whole process is not blamed on the disk.
 pub const TICK: Duration = Duration::from_millis(250);
+/// So many calls are timed together. A disk that fails the test gives fewer reads than the store gives one reader.
+const TIMED_CALLS: usize = 48;
 
 /// A kind of call.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +38,7 @@ impl Lane {
     /// Both limits leave a reader most of its 10 s for the store. A write on a busy machine can take seconds.
     fn limit(self) -> Duration {
         match self {
-            Lane::Reads => Duration::from_secs(2),
+            Lane::Reads => Duration::from_millis(1500),
             Lane::Changes => Duration::from_secs(4),
         }
     }
@@ -54,8 +56,26 @@ struct Calls {
 struct Queue {
     /// Tickets rise, so the first is the oldest.
     in_flight: BTreeSet<u64>,
-    /// The ticks since the oldest began or an earlier call ended. The first of them may be short.
+    /// The calls with lower tickets are being timed.
+    timed_below: u64,
+    /// The ticks for which they have been. The first of those may be short.
     ticks_waited: u32,
+}
+
+impl Queue {
+    fn has_timed_calls(&self) -> bool {
+        self.in_flight.first().is_some_and(|&oldest| oldest < self.timed_below)
+    }
+}
+
+impl Calls {
+    /// The first ticket after those of the oldest [`TIMED_CALLS`], of either kind.
+    fn end_of_oldest(&self) -> u64 {
+        let oldest = self.lanes.iter().flat_map(|it| it.in_flight.iter().take(TIMED_CALLS + 1));
+        let mut oldest = Vec::from_iter(oldest.copied());
+        oldest.sort_unstable();
+        oldest.get(TIMED_CALLS).copied().unwrap_or(self.next_ticket)
+    }
 }
 
 pub struct Watchdog {
@@ -131,7 +151,7 @@ impl Watchdog {
                 let mut calls = self.calls.lock();
                 calls.is_watched = calls.lanes.iter().any(|queue| !queue.in_flight.is_empty());
                 is_watched = calls.is_watched;
-                Lane::ALL.map(|lane| self.count_tick(lane, &mut calls.lanes[lane as usize]))
+                Lane::ALL.map(|lane| self.count_tick(lane, &mut calls))
             };
             // This comes before the log, which may be on the same disk.
             if is_stalled.contains(&true) {
@@ -151,9 +171,13 @@ impl Watchdog {
     }
 
     /// Returns whether the lane has stalled.
-    fn count_tick(&self, lane: Lane, queue: &mut Queue) -> bool {
-        let stalled = &self.stalled[lane as usize];
-        queue.ticks_waited += u32::from(!queue.in_flight.is_empty());
+    fn count_tick(&self, lane: Lane, calls: &mut Calls) -> bool {
+        let (stalled, end_of_oldest) = (&self.stalled[lane as usize], calls.end_of_oldest());
+        let queue = &mut calls.lanes[lane as usize];
+        if !queue.has_timed_calls() {
+            (queue.timed_below, queue.ticks_waited) = (end_of_oldest, 0);
+        }
+        queue.ticks_waited += u32::from(queue.has_timed_calls());
         if TICK * queue.ticks_waited > lane.limit() && !stalled.swap(true, SeqCst) {
             self.stalled_lanes.inc();
         }
@@ -162,9 +186,12 @@ impl Watchdog {
 }
 
 impl Call {
-    /// Notes that one piece of a long transfer has ended, and that the next begins.
+    /// Notes that one piece of a long read has ended, and that the next begins. A write is timed whole,
+    /// since its pieces are so small that they end in time even on a disk that crawls.
     pub fn renew(&mut self) {
-        *self = self.watchdog.begin(self.lane);
+        if let Lane::Reads = self.lane {
+            *self = self.watchdog.begin(self.lane);
+        }
     }
 }
 
@@ -172,15 +199,9 @@ impl Drop for Call {
     fn drop(&mut self) {
         let Watchdog { calls, stalled, stalled_lanes, .. } = &*self.watchdog;
         let mut calls = calls.lock();
-        for queue in &mut calls.lanes {
-            if queue.in_flight.first().is_some_and(|&oldest| self.ticket <= oldest) {
-                queue.ticks_waited = 0;
-            }
-        }
-        let in_flight = &mut calls.lanes[self.lane as usize].in_flight;
-        let was_oldest = in_flight.first() == Some(&self.ticket);
-        in_flight.remove(&self.ticket);
-        if was_oldest && stalled[self.lane as usize].swap(false, SeqCst) {
+        let queue = &mut calls.lanes[self.lane as usize];
+        queue.in_flight.remove(&self.ticket);
+        if !queue.has_timed_calls() && stalled[self.lane as usize].swap(false, SeqCst) {
             stalled_lanes.dec();
         }
     }

@@ -10,7 +10,6 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,9 +46,6 @@ const TINY_BYTES: u64 = 64 << 10;
 const SMALL_DOWNLOAD_BYTES: u64 = 8 << 20;
 /// Tenants are hashed into this many shares of that size.
 const SHARES: u64 = 251;
-/// While upkeep is late, only one miss in this many may start a download that nobody waits for. It would
-/// take the disk's time from newer layers, and images will soon replace what it brings.
-const LATE_MISSES_PER_DOWNLOAD: u64 = 1024;
 
 /// The duty to download one extent and to tell its readers how that went.
 struct Claim {
@@ -74,7 +70,6 @@ pub struct Fetcher {
     small_buffers: Arc<Semaphore>,
     small_downloads: Vec<Meter>,
     download_parts: usize,
-    late_misses: AtomicU64,
     background: Handle,
     metrics: Metrics,
 }
@@ -103,7 +98,6 @@ impl Fetcher {
             small_buffers: Arc::new(Semaphore::new(small_bytes as usize)),
             small_downloads: (0..SHARES).map(|_| Meter::default()).collect(),
             download_parts: download_parts.max(1),
-            late_misses: AtomicU64::new(0),
             background,
             metrics,
         }
@@ -269,10 +263,8 @@ impl Fetcher {
 
     fn download_if_deserved(self: &Arc<Self>, layer: &Arc<Layer>, extent: &Extent, whole: bool) {
         let urgent = whole || extent.bytes() <= SMALL_BYTES;
-        if !urgent
-            && self.disk_cache.queue.is_upkeep_late()
-            && !self.late_misses.fetch_add(1, Relaxed).is_multiple_of(LATE_MISSES_PER_DOWNLOAD)
-        {
+        // A download that nobody waits for would take the disk's time from newer layers.
+        if !urgent && self.disk_cache.queue.has_waiting_writes() {
             return;
         }
         // Warming leaves half of the buffers to downloads that readers wait for.

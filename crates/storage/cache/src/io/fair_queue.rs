@@ -30,8 +30,8 @@ impl<T> FairQueue<T> {
         self.order.len()
     }
 
-    pub fn has(&self, tenant: &TenantName) -> bool {
-        self.queues.contains_key(tenant)
+    pub fn len_of(&self, tenant: &TenantName) -> usize {
+        self.queues.get(tenant).map_or(0, VecDeque::len)
     }
 
     pub fn push(&mut self, tenant: TenantName, item: T) {

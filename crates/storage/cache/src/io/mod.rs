@@ -4,6 +4,7 @@ pub mod aligned;
 pub mod fair_queue;
 pub mod file_system;
 pub mod late_files;
+pub mod miss_queue;
 pub mod mount;
 pub mod queue;
 pub mod submitter;

@@ -7,19 +7,19 @@
 //! - A transfer goes in pieces, one after another on one thread, and a class begins with one piece in
 //!   flight. So it slows down when readers lengthen the device's queue, and its bursts are spread out.
 //! - The longer its work has waited, the more a class puts in flight, up to its share. None can be starved.
-//! - A compaction waits for each of its calls, so none of them waits for long. While compaction is late,
-//!   its classes therefore have their whole share at once.
+//! - A compaction waits for each of its calls, so none of them waits for long. Its classes therefore
+//!   also grow with the server's [debt](tidewell_resources::Debt).
 //! - What a class leaves unused goes to the others, and pieces are largest while nobody reads.
 //! - Within a class, tenants take turns.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_resources::{Charge, Meter, Next, ReadQueue};
+use tidewell_resources::{Charge, DebtGauge, Meter};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -28,12 +28,9 @@ use crate::disk::watchdog::{Call, Lane, Watchdog};
 use crate::io::aligned::ALIGNMENT;
 use crate::io::fair_queue::FairQueue;
 use crate::io::file_system::FileSystem;
+use crate::io::miss_queue::MissQueue;
+use crate::io::uring;
 
-/// Reads that have waited this long for the disk are a backlog. A shorter queue is served in order, since
-/// newest first would starve reads whose clients are still waiting.
-const BACKLOG_MS: u64 = 2000;
-/// Most reads have been given up after this long. They are then taken first, which costs the disk nothing.
-const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// Two of these in flight take most of a device's bandwidth, and delay a read by about 0.1 ms.
 const PIECE_BYTES: usize = 128 << 10;
 const LARGEST_PIECE_BYTES: usize = 8 * PIECE_BYTES;
@@ -44,9 +41,6 @@ const DOUBLING_TIME: Duration = Duration::from_millis(200);
 const READ_WORTH_BYTES: usize = 24 << 10;
 /// Readers are absent once so many pieces have gone by without a read.
 const IDLE_PIECES: u32 = 256;
-/// So many writes of flushes run at once while those are late. When cores are short, a write's thread waits
-/// for one after each piece, and a write that is dropped costs a download as well.
-const LATE_WRITES: usize = 4;
 
 /// Who a call is for. Each class of large writes may have half as much of the device as readers have.
 #[derive(Clone, Copy)]
@@ -77,9 +71,12 @@ impl Class {
 
     /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
-        // Readers wait for these, so they get their whole share at once.
-        if let Class::Deep = self {
-            return self.share_bytes(reads);
+        // Readers wait for deep reads, so those get their whole share at once. So do lookups, since a job
+        // waits for each, and they are too small to hold a reader up.
+        match self {
+            Class::Deep => return self.share_bytes(reads),
+            Class::Lookup => return LARGEST_PIECE_BYTES,
+            _ => {}
         }
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
         self.share_bytes(reads).min(wanted_bytes as usize)
@@ -111,6 +108,11 @@ pub struct Request {
 impl Request {
     pub fn new(class: Class, tenant: TenantName, bytes: u64) -> Request {
         Request { class, tenant, bytes, since: Instant::now() }
+    }
+
+    /// Whether it has waited for so long that it gets more of the disk.
+    pub fn has_waited(&self) -> bool {
+        self.since.elapsed() >= DOUBLING_TIME
     }
 }
 
@@ -154,12 +156,9 @@ pub struct DiskQueue {
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
     /// Those of them that wait for a thread of the pool.
-    waiting_reads: Mutex<ReadQueue<Work, BACKLOG_MS>>,
+    waiting_reads: Mutex<MissQueue<Work>>,
     pieces_since_a_read: AtomicU32,
-    pub is_compaction_late: AtomicBool,
-    /// Whether late compaction is needed to free the disk or memory.
-    pub is_room_overdrawn: AtomicBool,
-    pub are_writes_late: AtomicBool,
+    pub debt: DebtGauge,
     watchdog: Arc<Watchdog>,
     background: Handle,
 }
@@ -184,16 +183,14 @@ impl DiskQueue {
         watchdog: Arc<Watchdog>,
         background: Handle,
     ) -> Arc<DiskQueue> {
-        let (shares, reads, pieces_since_a_read, is_compaction_late) = Default::default();
+        let (shares, reads, pieces_since_a_read, debt) = Default::default();
         Arc::new(DiskQueue {
             files,
             shares,
             reads,
             waiting_reads: Mutex::default(),
             pieces_since_a_read,
-            is_compaction_late,
-            is_room_overdrawn: false.into(),
-            are_writes_late: false.into(),
+            debt,
             watchdog,
             background,
         })
@@ -203,10 +200,9 @@ impl DiskQueue {
         &self.watchdog
     }
 
-    /// Whether compaction is late to free room, or the writes of flushes are late. Either would soon send
-    /// readers to the store.
-    pub fn is_upkeep_late(&self) -> bool {
-        self.is_room_overdrawn.load(Relaxed) || self.are_writes_late.load(Relaxed)
+    /// Whether large writes wait for the disk, so that one more would delay them.
+    pub fn has_waiting_writes(&self) -> bool {
+        self.shares[Class::Change as usize].lock().waiting.len() > 0
     }
 
     /// How many small reads of readers are in flight.
@@ -220,28 +216,33 @@ impl DiskQueue {
         self.reads.charge(1)
     }
 
-    /// Runs a reader's small read on a blocking thread of `runtime`. In a backlog, tenants take turns
-    /// and their newest reads go first, since the clients of the oldest may have given up.
+    /// Whether a reader's small read from this thread would be served [in time](MissQueue::is_in_time).
+    /// A disk that has stalled delays none, since they go round it.
+    pub fn is_in_time(&self, tenant: &TenantName, patience: Duration) -> bool {
+        let on_pool = || self.waiting_reads.lock().is_in_time(tenant, patience);
+        uring::is_in_time(tenant, patience).unwrap_or_else(on_pool)
+            || self.watchdog.have_reads_stalled()
+    }
+
+    /// Runs a reader's small read on a blocking thread of `runtime`. Tenants take turns.
     pub fn run_read(
         self: &Arc<Self>,
         runtime: &Handle,
         tenant: TenantName,
         work: impl FnOnce(&mut Turn) + Send + 'static,
     ) {
-        let (counted, now) = (self.count_read(), Instant::now());
+        let counted = self.count_read();
         let read = move |turn: &mut Turn| {
             let _counted = counted;
             work(turn);
         };
-        self.waiting_reads.lock().push(tenant, now, now + ABANDONED_AFTER, Box::new(read));
+        self.waiting_reads.lock().push(tenant, Box::new(read));
         let slot = ReadSlot(Some(self.turn(Lane::Reads)));
         self.files.run_read(runtime, Box::new(|| slot.run()));
     }
 
     fn next_read(&self) -> Work {
-        let next = self.waiting_reads.lock().pop(Instant::now());
-        let (Next::Run(read) | Next::Expired(read)) = next.expect("each slot has a read");
-        read
+        self.waiting_reads.lock().pop_in_turns_of(1).expect("each slot has a read")
     }
 
     /// Runs `work` when its turn has come.
@@ -279,13 +280,12 @@ impl DiskQueue {
         }
     }
 
-    /// Two large jobs of a class usually run at once. Beyond that, their pieces grow.
+    /// Up to two large jobs of a class run at once, and beyond that their pieces grow. Writes of flushes
+    /// have four, since a thread waits for a core after each piece, and a late write is dropped.
     fn take_next(&self, class: Class) -> Option<Job> {
         let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
         let pieces = match class {
-            Class::Lookup if self.is_compaction_late.load(Relaxed) => 5,
-            Class::Lookup => 3,
-            Class::Change if self.are_writes_late.load(Relaxed) => LATE_WRITES,
+            Class::Lookup | Class::Change => 4,
             _ => 2,
         };
         let room_bytes =
@@ -300,17 +300,13 @@ impl DiskQueue {
     }
 
     fn allowance_bytes(&self, class: Class, since: Instant) -> usize {
-        let reads = self.reads.bytes() as usize;
-        let is_compactions = matches!(class, Class::Compaction | Class::Scan | Class::Lookup);
         if self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
-            2 * LARGEST_PIECE_BYTES
-        } else if matches!(class, Class::Change) && self.are_writes_late.load(Relaxed) {
-            LATE_WRITES * class.allowance_bytes(since.elapsed(), 0)
-        } else if is_compactions && self.is_compaction_late.load(Relaxed) {
-            class.share_bytes(reads).max(LARGEST_PIECE_BYTES)
-        } else {
-            class.allowance_bytes(since.elapsed(), reads)
+            return 2 * LARGEST_PIECE_BYTES;
         }
+        let is_compactions = matches!(class, Class::Compaction | Class::Scan | Class::Lookup);
+        let debt = if is_compactions { self.debt.get().share() } else { 0.0 };
+        let for_debt_bytes = (2.0 * debt * LARGEST_PIECE_BYTES as f64) as usize;
+        class.allowance_bytes(since.elapsed(), self.reads.bytes() as usize).max(for_debt_bytes)
     }
 
     fn next_piece_bytes(&self, class: Class, since: Instant) -> usize {
@@ -358,6 +354,8 @@ impl Turn {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+
+    use tidewell_resources::Debt;
 
     use super::*;
     use crate::LocalFiles;
@@ -437,30 +435,30 @@ mod tests {
     }
 
     #[test]
-    fn in_a_backlog_on_the_pool_tenants_take_turns_and_their_newest_reads_go_first() {
-        assert_eq!(order_after(Duration::ZERO), ["oldest", "other", "old", "new"]);
-        let backlog = order_after(Duration::from_millis(BACKLOG_MS));
-        assert_eq!(backlog, ["new", "other", "old", "oldest"]);
-    }
-
-    #[test]
-    fn reads_that_have_been_given_up_do_not_pile_up_under_newer_ones() {
-        assert_eq!(order_after(ABANDONED_AFTER), ["oldest", "other", "old", "new"]);
+    fn on_the_pool_tenants_take_turns_however_long_they_have_waited() {
+        for wait in [0, 10].map(Duration::from_secs) {
+            assert_eq!(order_after(wait), ["oldest", "other", "old", "new"]);
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn more_writes_of_flushes_run_at_once_while_they_are_late() {
-        let running = |is_late| {
+        let running = |class, waited, debt| {
             let queue = queue();
-            queue.are_writes_late.store(is_late, Relaxed);
+            queue.debt.set(Debt::new(debt));
             let _ends = Vec::from_iter((0..8).map(|_| {
                 let (end, ended) = mpsc::channel::<()>();
-                let request = Request::new(Class::Change, "a".parse().unwrap(), 8 << 20);
+                let request = Request::new(class, "a".parse().unwrap(), 8 << 20);
+                let request = Request { since: request.since - waited, ..request };
                 queue.submit(request, move |_| _ = ended.recv());
                 end
             }));
-            queue.shares[Class::Change as usize].lock().running_bytes / PIECE_BYTES
+            queue.shares[class as usize].lock().running_bytes / PIECE_BYTES
         };
-        assert_eq!([running(false), running(true)], [1, LATE_WRITES]);
+        let flushes = |waited, debt| running(Class::Change, waited, debt);
+        assert_eq!([flushes(Duration::ZERO, 0.0), flushes(2 * DOUBLING_TIME, 0.0)], [1, 4]);
+        // The debt is compaction's alone.
+        assert_eq!(flushes(Duration::ZERO, 0.5), 1);
+        assert_eq!([0.0, 0.5].map(|debt| running(Class::Scan, Duration::ZERO, debt)), [1, 2]);
     }
 }

@@ -34,6 +34,7 @@ use crate::disk::watchdog::{Call, Lane};
 use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
+use crate::io::miss_queue::MissQueue;
 use crate::io::queue::DiskQueue;
 use crate::io::submitter::Submitter;
 
@@ -79,11 +80,7 @@ pub enum Outcome {
 
 type Reply = oneshot::Sender<Outcome>;
 
-enum Queued {
-    Read(Transfer<Weak<ExtentFile>>, Reply),
-    /// Is told when the tenant's earlier reads have been given to the kernel.
-    Marker(oneshot::Sender<()>),
-}
+type Queued = (Transfer<Weak<ExtentFile>>, Reply);
 
 struct Ring {
     uring: IoUring,
@@ -91,7 +88,7 @@ struct Ring {
     /// Whether it has entries that the submitter has not been told of.
     has_new_entries: bool,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
-    queue: FairQueue<Queued>,
+    queue: MissQueue<Queued>,
     /// Wakes the ring's own task.
     queued: Arc<Notify>,
     /// Whether another task is [driving](drive_disk_reads) it.
@@ -147,7 +144,7 @@ pub async fn serve_disk_reads() -> io::Result<()> {
         uring,
         submitter,
         has_new_entries: false,
-        queue: FairQueue::default(),
+        queue: MissQueue::default(),
         queued: queued.clone(),
         is_driven: false,
         is_looking: false,
@@ -184,32 +181,26 @@ pub fn drive_disk_reads<T>(work: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// Whether this thread has more reads queued than it gives to the disk at once, and some of them are
-/// `tenant`'s. More reads of that tenant would then only wait, and hold their buffers meanwhile.
-pub fn has_disk_backlog(tenant: &TenantName) -> bool {
-    let has_backlog = |Ring { queue, .. }: &Ring| queue.len() >= DEPTH && queue.has(tenant);
-    RING.with_borrow(|ring| ring.as_ref().is_some_and(has_backlog))
+/// Whether this thread's ring would serve a further read [in time](MissQueue::is_in_time), if it has one.
+pub fn is_in_time(tenant: &TenantName, patience: Duration) -> Option<bool> {
+    RING.with_borrow(|ring| Some(ring.as_ref()?.queue.is_in_time(tenant, patience)))
 }
 
-/// If `tenant` [has a backlog](has_disk_backlog), waits until all of that has been given to the disk.
-pub async fn wait_for_disk_backlog(tenant: &TenantName) {
-    if has_disk_backlog(tenant) {
-        let (marker, reached) = oneshot::channel();
-        enqueue(tenant.clone(), Queued::Marker(marker));
-        let _ = reached.await;
-    }
+/// Whether this thread has given the disk all that it gives it at once.
+pub fn is_full() -> bool {
+    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.in_flight.len() >= DEPTH))
 }
 
 /// Whether [`read`] would take a transfer now.
 pub fn has_room() -> bool {
-    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
+    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.reads().len() < MAX_QUEUED))
 }
 
 /// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
 pub fn read(transfer: Transfer) -> oneshot::Receiver<Outcome> {
     let (reply, filled) = oneshot::channel();
     let (tenant, file) = (transfer.file.tenant.clone(), Arc::downgrade(&transfer.file));
-    enqueue(tenant, Queued::Read(transfer.holding(file), reply));
+    enqueue(tenant, (transfer.holding(file), reply));
     filled
 }
 
@@ -219,7 +210,7 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match may_skip(&ring.queue, ring.in_flight.len(), &tenant) {
+        match may_skip(ring.queue.reads(), ring.in_flight.len(), &tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -235,7 +226,7 @@ fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> b
         return in_flight < DEPTH;
     }
     let is_flooded = queue.len() >= RESERVE * queue.tenants();
-    is_flooded && in_flight < DEPTH + RESERVE && !queue.has(tenant)
+    is_flooded && in_flight < DEPTH + RESERVE && queue.len_of(tenant) == 0
 }
 
 impl Ring {
@@ -264,7 +255,7 @@ impl Ring {
     /// would otherwise wait for as many rounds, and keep its snapshot's memory for seconds.
     fn turn(&mut self) {
         self.hand_out_completed();
-        let reads_per_turn = (self.queue.tenants() / DEPTH).clamp(1, DEPTH);
+        let reads_per_turn = (self.queue.reads().tenants() / DEPTH).clamp(1, DEPTH);
         while self.in_flight.len() < DEPTH
             && let Some(queued) = self.queue.pop_in_turns_of(reads_per_turn)
         {
@@ -277,12 +268,10 @@ impl Ring {
 
     /// Prepares a read, which the next turn submits. There must be room for it in flight.
     #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
-    fn start(&mut self, queued: Queued) {
-        let (transfer, reply) = match queued {
-            Queued::Read(transfer, reply) if !reply.is_canceled() => (transfer, reply),
-            Queued::Read(..) => return,
-            Queued::Marker(marker) => return marker.send(()).unwrap_or(()),
-        };
+    fn start(&mut self, (transfer, reply): Queued) {
+        if reply.is_canceled() {
+            return;
+        }
         let Some(file) = transfer.file.upgrade() else {
             return drop(reply.send(Outcome::Read(Err(Errno::CANCELED.into()))));
         };
@@ -323,7 +312,7 @@ impl Ring {
                 read.call.get_or_insert_with(|| watchdog.begin(Lane::Reads));
             }
             if watchdog.have_reads_stalled() {
-                (read.reply, self.queue) = (None, FairQueue::default());
+                (read.reply, self.queue) = (None, MissQueue::default());
             }
         }
     }

@@ -41,11 +41,6 @@ impl WriteBehind {
         }
     }
 
-    /// Whether a write still waits for its turn although its layer has been uploaded.
-    pub fn is_late(&self) -> bool {
-        self.droppable.bytes() > 0
-    }
-
     /// Waits for the turn of a write that keeps `bytes`. `None` if it is to be dropped.
     pub async fn turn(
         &self,

@@ -12,8 +12,9 @@ use std::time::Duration;
 use futures::future::{join_all, maybe_done};
 use futures::poll;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
-use tidewell_cache::{has_disk_backlog, serve_disk_reads};
+use tidewell_cache::serve_disk_reads;
 use tidewell_layer::Layer;
+use tidewell_resources::Debt;
 use tokio::runtime::Builder;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
 use tokio::time::{pause, timeout};
@@ -70,17 +71,17 @@ fn reads_on_a_ring_are_exact_and_need_no_thread_of_the_pool() {
 
 #[test]
 fn readers_keep_their_share_of_the_disk_while_compaction_is_late() {
-    for is_late in [false, true] {
+    for debt in [0.0, 2.0] {
         on_a_ring(async |scene| {
             let Scene { rig, layer, ring, .. } = &*scene;
-            rig.cache.set_compaction_late(is_late);
+            rig.cache.debt().set(Debt::new(debt));
             let table = rig.cache.table(layer).await.unwrap().value;
             let block = |number| Box::pin(rig.cache.blocks(layer, &table, number..number + 1));
             let mut reads = Vec::from_iter((0..40).map(block));
             for read in reads.iter_mut().filter(|_| !ring.is_finished()) {
                 assert!(poll!(read).is_pending());
             }
-            assert!(!has_disk_backlog(&layer.object.namespace.tenant));
+            assert!(rig.counter("reads_queued_for_disk") < 24);
             assert!(join_all(reads).await.iter().all(Result::is_ok));
         });
     }

@@ -133,14 +133,25 @@ async fn a_write_that_waits_for_room_on_a_disk_that_hangs_is_given_up() {
     rig.assert_accounted_for(&[&old]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn reads_go_round_a_disk_that_crawls() {
+    let (rig, disk) = rig_with(|_| {});
+    let layer = rig.local(1, SMALL).await;
+    disk.set(Behaviour { service_time: Duration::from_millis(100), ..SOUND });
+    in_time(rig.stampede(&layer, SMALL, 200).all_served()).await;
+    disk.set(SOUND);
+    settle().await;
+    assert!(!rig.read(&layer, 8).await.unwrap(), "the store was asked");
+}
+
 /// The last of these calls waits for over half a minute.
 #[tokio::test(start_paused = true)]
 async fn a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_store() {
     let (rig, disk) = rig_with(|_| {});
     let layer = rig.local(1, SMALL).await;
-    disk.set(Behaviour { service_time: Duration::from_millis(300), ..SOUND });
+    disk.set(Behaviour { service_time: Duration::from_millis(15), ..SOUND });
     let written = join_all((2..20).map(|number| rig.local(number, SMALL)));
-    let work = async { tokio::join!(rig.stampede(&layer, SMALL, 100).outcomes(), written) };
+    let work = async { tokio::join!(rig.stampede(&layer, SMALL, 2200).outcomes(), written) };
     let watch = async {
         while !rig.cache.is_disk_stalled() {
             sleep(Duration::from_millis(10)).await;

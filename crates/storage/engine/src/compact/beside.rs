@@ -141,7 +141,7 @@ impl Beside<'_> {
             return (!is_under_an_image(&view, &plan)).then_some(plan);
         };
         // The next images will cover the merge, and other tenants' images need its turn.
-        if attachment.context.cache.is_compaction_late() && view.index_load.is_shallow {
+        if attachment.context.debt().is_late() && view.index_load.is_shallow {
             return None;
         }
         let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());

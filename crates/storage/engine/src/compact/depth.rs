@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_layer::StratumKind;
+use tidewell_resources::Debt;
 
 use super::plan::{Demand, Strata, above_damage};
 use crate::audit::TableCopies;
@@ -45,15 +46,16 @@ pub fn is_urgent(attachment: &Attachment) -> bool {
     handicap(attachment) <= PAYOFF_SPREAD
 }
 
-/// Whether reads through the tenant's deltas have cost more than the images that would end them. Such
-/// reads take the cores and the disk that the job needs, so the longer it waits, the slower it gets.
-/// A tenant that gets no such job, as an unwritten branch or one with damage, is never late.
-pub fn is_late_for_readers(attachment: &Attachment) -> bool {
+/// What reads through the tenant's deltas have cost, as a debt that is late once they have cost more than the
+/// images that would end them. Such reads take the disk that the job needs, so the longer it waits, the slower
+/// it gets. A tenant that gets no such job, as an unwritten branch or one with damage, has none.
+pub fn debt_to_readers(attachment: &Attachment) -> Debt {
     let view = attachment.reader.view.load();
-    let of_readers = || Demand { wants_images: false, ..attachment.demand() };
-    view.deltas_above_image >= COSTLY_DEPTH
-        && of_readers().payoff(view.compactable()).is_some_and(|payoff| payoff > 1.0)
-        && super::next_plan(attachment).is_some()
+    if view.deltas_above_image < COSTLY_DEPTH {
+        return Debt::default();
+    }
+    let payoff = Demand { wants_images: false, ..attachment.demand() }.payoff(view.compactable());
+    Debt::new(payoff.filter(|_| super::next_plan(attachment).is_some()).unwrap_or(0.0) / 2.0)
 }
 
 /// The depth that back-pressure goes by. While compaction is paused there is none. The inline run

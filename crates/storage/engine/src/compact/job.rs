@@ -25,7 +25,6 @@ use super::scheduler::JobPermit;
 use super::turn::{Halt, REVIEW_PERIOD, Turn, Unreadable};
 use super::{RETRY_AFTER, image, merge, refusal};
 use crate::audit::{Audit, Unaccounted};
-use crate::shared::context::LATE_WEIGHT;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
 use crate::write::retire::shed_flushed;
@@ -37,8 +36,6 @@ const STALL: Duration = Duration::from_secs(12);
 const MOST_DOUBLINGS: u32 = 6;
 /// A layer that has ended this many turns, while the store gave the index, [may be damaged](refusal).
 const MOST_REFUSALS: usize = 3;
-/// Only images end a backlog, so they have this [`LATE_WEIGHT`].
-const IMAGE_WEIGHT: u64 = 8;
 
 struct Job<'a> {
     attachment: &'a Attachment,
@@ -253,8 +250,8 @@ impl<'a> Job<'a> {
         let work = Box::pin(async {
             let outcome = match self.plan {
                 Plan::Image { base, deltas } => {
-                    let images = image::write_images(turn, output, base.as_ref(), deltas, from);
-                    let next = LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await?;
+                    let next =
+                        image::write_images(turn, output, base.as_ref(), deltas, from).await?;
                     next.map_or(Ok(()), |page| Err(Halt::Paused(page)))
                 }
                 plan => {

@@ -32,11 +32,9 @@ pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// A job may read for minutes to fill one layer, so after this long it ends the layer early.
 const LONGEST_TURN: Duration = Duration::from_secs(8);
-/// A job that will be done within this time does not give way.
+/// A job that will be done within this time does not give way. The time grows with the server's debt, since
+/// all jobs are slow then, and each that has begun takes room on the disk.
 const FINISHING_TURN: Duration = Duration::from_secs(20);
-/// The same while compaction is late. All jobs are slow then, and each that has begun keeps a copy of its
-/// tails and takes room on the disk.
-const LATE_FINISHING_TURN: Duration = Duration::from_secs(60);
 /// The next inline run may be due in a second, so its merge spends at most this long on loads for cuts.
 const INLINE_RUN_CUT_TIME: Duration = Duration::from_millis(500);
 /// A turn ends when one load has failed this often.
@@ -168,9 +166,8 @@ impl<'a> Turn<'a> {
     /// Whether it reads fast enough to get through all of the job's inputs in [`FINISHING_TURN`].
     fn is_finishing(&self) -> bool {
         let done = self.read_bytes.load(Relaxed) as f64 / self.job.input_bytes.max(1) as f64;
-        let is_late = self.attachment.context.cache.is_compaction_late();
-        let limit = if is_late { LATE_FINISHING_TURN } else { FINISHING_TURN };
-        self.elapsed() < limit.mul_f64(done.min(1.0))
+        let debt = self.attachment.context.debt().share();
+        self.elapsed() < FINISHING_TURN.mul_f64((1.0 + debt) * done.min(1.0))
     }
 
     pub fn note_read(&self, bytes: usize) {

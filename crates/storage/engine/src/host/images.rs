@@ -13,17 +13,19 @@
 //! when they do not.
 //!
 //! Images that are late free more for the same work, and catch up by themselves. Meanwhile the tails
-//! take memory from the bases, and a miss stays one read of the disk.
+//! take memory from the bases, and a miss stays one read of the disk. How late they are is the server's
+//! [`Debt`], which is measured here and nowhere else.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_resources::Debt;
 use tokio::time::sleep;
 
 use super::Host;
 use crate::compact::TopSizes;
-use crate::compact::depth::is_late_for_readers;
+use crate::compact::depth::debt_to_readers;
 use crate::state::attachment::Attachment;
 use crate::state::reader::Reader;
 use crate::state::view::View;
@@ -49,24 +51,29 @@ impl Host {
     /// A standing job.
     pub(super) async fn ask_for_images_when_short(self: Arc<Self>) {
         let (context, mut reviewed_bytes) = (&self.context, 0);
-        let mut is_disk_late = false;
+        let mut of_disk = Debt::default();
         loop {
             let target_bytes = context.tail_target_bytes.load(Relaxed);
-            let is_memory_late = context.page_pool.tail_bytes() > target_bytes
-                && self.ask_for_images(target_bytes, memory_of);
+            let of_memory = match context.page_pool.tail_bytes() > target_bytes {
+                true => self.ask_for_images(target_bytes, memory_of),
+                false => Debt::default(),
+            };
             let disk_bytes = context.cache.disk_limit_bytes();
             let flushed_bytes = context.metrics.flushed_bytes.get();
             let has_news = flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE;
-            if disk_bytes > 0 && (has_news || is_disk_late) {
+            if disk_bytes > 0 && (has_news || of_disk.share() > 0.0) {
                 reviewed_bytes = flushed_bytes;
-                is_disk_late = self.ask_for_images(disk_bytes / 4 * 3, disk_of);
+                of_disk = self.ask_for_images(disk_bytes / 4 * 3, disk_of);
             }
-            // Readers give way to late compaction, which is of no use while that cannot work.
-            let can_work = context.compactions.is_busy() && !context.store.seems_down_for_writes();
-            let is_overdrawn = is_memory_late || is_disk_late;
-            let is_late_for_any = || self.tenants().iter().any(|it| is_late_for_readers(&it.0));
-            context.cache.set_room_overdrawn(can_work && is_overdrawn);
-            context.cache.set_compaction_late(can_work && (is_overdrawn || is_late_for_any()));
+            // Readers and writers give way to compaction, which is of no use while that cannot work.
+            let mut debt = Debt::default();
+            if context.compactions.is_busy() && !context.store.seems_down_for_writes() {
+                let of_readers = self.tenants().into_iter().map(|it| debt_to_readers(&it.0));
+                // Tails can be evicted, and readers gain nothing from a slower log. So only the disk's
+                // debt goes so far that it slows writers.
+                debt = of_readers.fold(of_memory, Debt::max).min(Debt::SLOWING).max(of_disk);
+            }
+            context.cache.debt().set(debt);
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
         }
@@ -76,8 +83,8 @@ impl Host {
     /// tenant's period then goes with one over the square root of its rate of log, which writes the
     /// fewest bytes for a given target.
     ///
-    /// Returns whether images are late, which is when some are wanted and the room is overdrawn by half.
-    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) -> bool {
+    /// Returns by how much the room is overdrawn. What no images are wanted for counts as room.
+    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) -> Debt {
         let (mut all_fixed_bytes, mut all_freed_bytes, mut staying_bytes) = (0, 0, 0);
         let mut candidates = Vec::new();
         for Tenant(attachment) in self.tenants() {
@@ -104,7 +111,7 @@ impl Host {
             attachment.wake.compactor.notify_one();
             staying_bytes -= bytes;
         }
-        all_freed_bytes > staying_bytes.max(room_bytes) / 2 * 3
+        Debt::new(all_freed_bytes as f64 / staying_bytes.max(room_bytes) as f64 - 1.0)
     }
 }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_resources::set_background_behind;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Host;
@@ -51,8 +50,6 @@ impl Host {
             self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
             self.context.cache.sample_disk_demand();
-            let is_late = self.context.cache.is_compaction_late();
-            set_background_behind(is_late || self.context.flushes_are_behind());
             let memory_target = self.context.allow_for_log(config.open_memory_target());
             // Memtables stay above the target while they are flushed, and a choice looks at every tenant.
             let ingested_bytes = self.context.metrics.ingested_bytes.get();

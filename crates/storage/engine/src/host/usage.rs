@@ -54,6 +54,8 @@ pub struct Usage {
     pub read_p99: Duration,
     /// Compactions that wait for their turn.
     pub waiting_compactions: u64,
+    /// How far compaction is [behind](tidewell_resources::Debt), from 0 to 200.
+    pub debt_percent: u64,
     /// The tenants whose appends are being delayed or held, most undurable log first.
     pub throttled: Vec<(TenantName, ThrottleCause)>,
 }
@@ -79,6 +81,7 @@ impl Host {
             throttled: throttled.into_iter().map(name).collect(),
             read_p99: metrics.reads.recent_p99(Instant::now()),
             waiting_compactions: self.context.compactions.waiting_jobs() as u64,
+            debt_percent: (100.0 * self.context.debt().share()) as u64,
             unreported_receipts: self.receipts().unreported_count() as u64,
             attached_tenants: tenants.len() as u64,
             durable_lag: tenants

@@ -1,13 +1,13 @@
 //! What all the tenants of a server share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_index::Deleter;
 use tidewell_pages::{Base, PagePool};
-use tidewell_resources::{Meter, PROCESS_MEMORY, Pool, yield_core};
+use tidewell_resources::{Debt, Meter, PROCESS_MEMORY, Pool};
 use tidewell_store::Store;
 use tidewell_types::{Page, Redo, TenantName};
 use tokio::runtime::Handle;
@@ -33,14 +33,6 @@ const CONCURRENT_PRELOADS: [usize; 2] = [512, 192];
 const CONCURRENT_COLD_CUTS: usize = 256;
 /// More would only share the same disk and cores, and all finish later.
 pub const CONCURRENT_TAIL_LOADS: usize = 8;
-/// So many steps of background work take about two milliseconds.
-const LATE_STEPS_PER_YIELD: u64 = 8;
-
-tokio::task_local! {
-    /// How many times longer than others a task keeps its thread while compaction is late. The runtime
-    /// gives each task one turn, so a few jobs would otherwise get next to no time among hundreds of tasks.
-    pub static LATE_WEIGHT: u64;
-}
 
 pub struct Context {
     pub config: Config,
@@ -102,8 +94,6 @@ pub struct Context {
     /// The leader's clock when it last answered a heartbeat, or 0.
     pub leader_unix_ms: AtomicU64,
 
-    /// Counts the calls of [`Context::give_way`] while compaction is late.
-    late_steps: AtomicU64,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -137,7 +127,6 @@ impl Context {
             retained_memory: Meter::default(),
             bookkeeping: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
-            late_steps: AtomicU64::new(0),
             memory_was_divided: Notify::new(),
             undurable: Meter::default(),
             load_memory: LoadMemory::new(config.load_memory_bytes),
@@ -228,21 +217,15 @@ impl Context {
         self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
     }
 
-    /// Lets other tasks have the thread, and readers the core. Work that computes calls this every few
-    /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
-    /// The work also pauses here while memory is short.
+    /// How far compaction is behind, as the host [last found](crate::host).
+    pub fn debt(&self) -> Debt {
+        self.cache.debt().get()
+    }
+
+    /// Lets other tasks have the thread. Work that computes calls this every few hundred microseconds.
+    /// It also pauses here while memory is short.
     pub async fn give_way(&self) {
-        // While cores are short, each yield lasts for milliseconds, and compaction would get next to no time.
-        let steps = || LATE_STEPS_PER_YIELD * LATE_WEIGHT.try_get().unwrap_or(1);
-        if !self.cache.is_compaction_late()
-            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(steps())
-        {
-            // Yielding the core costs the background some of its share, which flushes may need.
-            if !self.flushes_are_behind() {
-                yield_core();
-            }
-            tokio::task::yield_now().await;
-        }
+        tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;
     }
 

@@ -9,10 +9,13 @@
 //! and four together at 80%. Log cannot be taken back in an outage of the store, so the last eighth is
 //! kept for modest tenants. A tenant that holds a ten-thousandth of the budget writes until 99% is used.
 //!
-//! A tenant's [depth](crate::compact::depth) is its own, and only that tenant is slowed by it.
+//! A tenant's [depth](crate::compact::depth) is its own, and only that tenant is slowed by it. The server's
+//! [`Debt`] slows the tenants that have been asked for images, since they have most of it. It holds none.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_resources::Debt;
 use tidewell_types::ThrottleCause;
 
 use crate::compact::depth::depth_against_ingest;
@@ -38,6 +41,8 @@ pub struct WritePressure {
     pub undurable: Share,
     pub memory: Share,
     pub depth: usize,
+    /// The server's, if this tenant is among its causes.
+    pub debt: Debt,
     /// The size of the layer that a flush makes.
     pub layer_bytes: u64,
     /// Whether the [memory for indexes](crate::shared::index_memory) allows no more layers.
@@ -65,12 +70,15 @@ impl WritePressure {
         let own_bytes = (part * log_bytes as f64) as u64 + attachment.writer.bookkeeping.bytes();
         let memory = Share { own_bytes, used_bytes, limit_bytes };
         let depth = depth_against_ingest(attachment);
+        let debt =
+            if attachment.wants_images.load(Relaxed) { context.debt() } else { Debt::default() };
         let is_index_full =
             attachment.reader.view.load().index_load.memory_bytes > context.index_allowance_bytes();
         WritePressure {
             undurable,
             memory,
             depth,
+            debt,
             layer_bytes: context.config.layer_bytes,
             is_index_full,
         }
@@ -98,13 +106,13 @@ impl Decision {
 
 /// The size of an append only sets its delay. [Admission](crate::write::admission) finds room for it.
 pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
-    let WritePressure { undurable, memory, depth, layer_bytes, is_index_full } = *pressure;
+    let WritePressure { undurable, memory, depth, debt, layer_bytes, is_index_full } = *pressure;
     if is_index_full {
         return Decision::Hold(ThrottleCause::IndexMemory);
     }
     by_share(undurable, append_bytes, ThrottleCause::UndurableLog)
         .max(by_share(memory, append_bytes, ThrottleCause::LogMemory))
-        .max(by_depth(depth, append_bytes as f64 / layer_bytes as f64))
+        .max(by_compaction(depth, debt, append_bytes as f64 / layer_bytes as f64))
 }
 
 /// How much of a shared budget one tenant may hold.
@@ -131,19 +139,19 @@ fn by_share(share: Share, append_bytes: u64, cause: ThrottleCause) -> Decision {
     }
 }
 
-/// From [`SLOWING_DEPTH`] to [`STOPPING_DEPTH`] the rate that is allowed falls
-/// geometrically, from 32 layers a second to one layer in 32 seconds.
-fn by_depth(depth: usize, append_layers: f64) -> Decision {
-    let (depth, start, end) = (depth as f64, SLOWING_DEPTH as f64, STOPPING_DEPTH as f64);
-    if depth < start {
-        Decision::Admit
-    } else if depth < end {
-        let layers_per_second = 32f64.powf(1.0 - 2.0 * (depth - start) / (end - start));
-        let seconds = append_layers / layers_per_second;
-        delay(seconds / LONGEST_DELAY.as_secs_f64(), ThrottleCause::Compaction)
-    } else {
-        Decision::Hold(ThrottleCause::Compaction)
+/// From [`SLOWING_DEPTH`] to [`STOPPING_DEPTH`], or from [`Debt::SLOWING`] to the largest debt, the rate that
+/// is allowed falls geometrically, from 32 layers a second to one layer in 32 seconds.
+fn by_compaction(depth: usize, debt: Debt, append_layers: f64) -> Decision {
+    if depth >= STOPPING_DEPTH {
+        return Decision::Hold(ThrottleCause::Compaction);
     }
+    if depth < SLOWING_DEPTH && debt <= Debt::SLOWING {
+        return Decision::Admit;
+    }
+    let (depth, start, end) = (depth as f64, SLOWING_DEPTH as f64, STOPPING_DEPTH as f64);
+    let severity = ((depth - start) / (end - start)).max(debt.share() - Debt::SLOWING.share());
+    let seconds = append_layers / 32f64.powf(1.0 - 2.0 * severity);
+    delay(seconds / LONGEST_DELAY.as_secs_f64(), ThrottleCause::Compaction)
 }
 
 fn delay(share_of_longest: f64, cause: ThrottleCause) -> Decision {
@@ -161,6 +169,7 @@ mod tests {
             undurable: Share { own_bytes, used_bytes, limit_bytes: LIMIT },
             memory: Share { limit_bytes: LIMIT, ..Share::default() },
             depth,
+            debt: Debt::default(),
             layer_bytes: 64_000_000,
             is_index_full: false,
         }
@@ -213,6 +222,18 @@ mod tests {
             }));
             assert!(delays.len() > 8 && delays[0] < LONGEST_DELAY / 100, "{delays:?}");
         }
+    }
+
+    #[test]
+    fn a_debt_delays_more_as_it_grows_and_never_holds() {
+        let at =
+            |debt| decide(&WritePressure { debt: Debt::new(debt), ..pressure(0, 0, 0) }, 1_000_000);
+        let delay =
+            |micros| Decision::Delay(Duration::from_micros(micros), ThrottleCause::Compaction);
+        assert_eq!(
+            [1.0, 1.5, 2.0, 9.0].map(at),
+            [Decision::Admit, delay(15_625), delay(500_000), delay(500_000)]
+        );
     }
 
     #[test]

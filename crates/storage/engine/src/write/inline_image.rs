@@ -256,7 +256,7 @@ async fn cut(
 fn is_left_to_a_merge(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
     let Reader { context, pages, view, .. } = &attachment.reader;
     let Some(lacked) = pages.lacks(page, Cursor::ProvenBase, lsn) else { return false };
-    let layers = if context.cache.is_compaction_late() { COSTLY_DEPTH } else { MOST_LAYERS };
+    let layers = if context.debt().is_late() { COSTLY_DEPTH } else { MOST_LAYERS };
     let (view, mut records) = (view.load(), 0);
     pages.walk(page, Cursor::After(layer.start()), lsn, |_| records += 1) == Ok(Walk::Done)
         && records * layers < LONG_CHAIN.into()

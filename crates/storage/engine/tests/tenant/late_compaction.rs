@@ -1,6 +1,6 @@
 //! A server that has fallen behind does nothing that would keep it there.
 
-use tidewell_types::{Change, PageNo};
+use tidewell_types::{Change, PageNo, ThrottleCause};
 use tokio::time::sleep;
 
 use crate::compaction::depth;
@@ -76,13 +76,32 @@ fn no_merge_begins_beside_images_that_are_late() {
         let compactions = server.metric("compactions_total");
         pile_up(&mut checked, 30, 8).await;
         sleep(3 * SECOND).await;
-        assert!(server.cache.is_compaction_late());
+        assert!(server.cache.debt().get().is_late());
         assert_eq!(server.metric("compactions_total"), compactions);
 
         drop(images);
         sleep(60 * SECOND).await;
-        assert!(depth(&checked) < 6 && !server.cache.is_compaction_late());
+        assert!(depth(&checked) < 6 && !server.cache.debt().get().is_late());
         checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn a_debt_slows_the_writer_that_causes_it_and_no_other_until_its_images_are_made() {
+    simulate(async {
+        let server = cramped();
+        let (mut heavy, light) = (imaged(&server, "a").await, imaged(&server, "b").await);
+        pile_up(&mut heavy, 8, PAGES).await;
+        let images = server.hold_next_upload();
+        server.host.pause_compaction(false);
+        images.caught(1).await;
+        sleep(3 * SECOND).await;
+        assert_eq!(heavy.tenant.throttled_by(), Some(ThrottleCause::Compaction));
+        assert_eq!(light.tenant.throttled_by(), None);
+
+        drop(images);
+        sleep(3 * SECOND).await;
+        assert_eq!(heavy.tenant.throttled_by(), None);
     });
 }
 
@@ -100,15 +119,15 @@ fn compaction_is_late_once_reads_through_the_deltas_have_cost_more_than_images()
         server.host.pause_compaction(false);
         job.caught(1).await;
         sleep(3 * SECOND).await;
-        assert!(!server.cache.is_compaction_late(), "nobody has read the deltas");
+        assert!(!server.cache.debt().get().is_late(), "nobody has read the deltas");
 
         checked.check_at(checked.tip()).await;
         sleep(3 * SECOND).await;
-        assert!(server.cache.is_compaction_late(), "the job still gives way to those reads");
+        assert!(server.cache.debt().get().is_late(), "the job still gives way to those reads");
 
         drop(job);
         sleep(60 * SECOND).await;
-        assert!(depth(&checked) < 6 && !server.cache.is_compaction_late());
+        assert!(depth(&checked) < 6 && !server.cache.debt().get().is_late());
     });
 }
 
@@ -135,7 +154,7 @@ async fn is_late_beside_an_unwritten_branch(server: Server, has_large_deltas: bo
     let ((), is_late) = tokio::join!(small.compact(), async {
         job.caught(1).await;
         sleep(3 * SECOND).await;
-        let is_late = server.cache.is_compaction_late();
+        let is_late = server.cache.debt().get().is_late();
         drop(job);
         is_late
     });
@@ -176,7 +195,7 @@ async fn cold_cuts(is_late: bool, last_records: usize) -> u64 {
         checked.check_at(checked.tip()).await;
     }
     sleep(3 * SECOND).await;
-    assert_eq!(server.cache.is_compaction_late(), is_late);
+    assert_eq!(server.cache.debt().get().is_late(), is_late);
     checked.append(records(last_records - 1)).await;
     sleep(3 * SECOND).await;
     checked.check_at(checked.tip()).await;
@@ -197,7 +216,7 @@ fn readers_do_not_give_way_to_compaction_that_cannot_work() {
         let mut checked = imaged(&server, "a").await;
         pile_up(&mut checked, 8, PAGES).await;
         sleep(3 * SECOND).await;
-        assert!(!server.cache.is_compaction_late());
+        assert!(!server.cache.debt().get().is_late());
     });
 }
 

@@ -22,7 +22,7 @@ const MOST_TRIAL_BYTES: u64 = 256 << 20;
 
 fn zeros(bytes: u64) -> Payload {
     let piece = |at| Bytes::from_static(&ZEROS[..SLICE_BYTES.min(bytes as usize - at)]);
-    Payload::yielding((0..bytes as usize).step_by(SLICE_BYTES).map(piece).collect())
+    Payload::new((0..bytes as usize).step_by(SLICE_BYTES).map(piece).collect())
 }
 
 fn request(operation: Operation, key: &str, bytes: u64) -> Request<'_> {

@@ -23,7 +23,7 @@ use tidewell_net::Network;
 use tidewell_store::Store;
 use tidewell_types::{Change, Entry, Generation, Lsn, PAGE_BYTES, TenantSettings};
 use tokio::runtime::Handle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::cache_directory::open_cache;
@@ -209,19 +209,4 @@ async fn reads_that_are_queued_for_a_disk_that_hangs_are_refused_within_a_second
     scene.ask(60_000).await;
     drop(scene.requests.server.host.detach(&scene.tenant.namespace().tenant, Generation(1)));
     assert!(scene.are_answered_within(SECOND).await);
-}
-
-/// The disk gives no turns, and has not yet been found to have stalled.
-#[tokio::test(start_paused = true)]
-async fn all_the_reads_that_have_expired_in_the_queue_for_the_disk_are_refused_in_one_turn() {
-    let mut scene = Scene::new().await;
-    scene.ask(0).await;
-    assert!(!scene.are_answered_within(SHORTEST_QUEUE_DEADLINE + LONGEST_DISK_TURN).await);
-    let Requests { server, disk_queues, .. } = &scene.requests;
-    assert!(!server.status().disk_reads_stalled);
-    assert!(disk_queues.is_empty(), "expired reads are still queued");
-    // Only a read that has not expired uses a turn up. Without a ring, none is queued.
-    let (queued, expired) =
-        (server.admission.reads_queued_for_disk.get(), server.admission.expired_reads.get());
-    assert!(queued - expired <= 5, "{expired} of {queued} have expired");
 }

@@ -1,4 +1,4 @@
-//! Reads of log that is in memory, beside reads that wait because the store is down.
+//! Reads of log that is in memory, beside reads that wait because the store is down or the disk is behind.
 
 use super::*;
 
@@ -15,10 +15,14 @@ impl Scene {
         let scene = Scene::with_budgets_of(Some(BUDGET_BYTES)).await;
         scene.tenant.evict().await;
         scene.bucket.set_down(true);
+        scene.ingest().await;
+        scene
+    }
+
+    async fn ingest(&self) {
         let (image, mut log) = (Change::Image { data: vec![7; PAGE_BYTES] }, Vec::new());
         Entry { lsn: INGESTED.0, changes: vec![(INGESTED.1, image)] }.encode(&mut log).unwrap();
-        scene.tenant.append(SAVED.0, None, &log, SECOND).await.unwrap();
-        scene
+        self.tenant.append(SAVED.0, None, &log, SECOND).await.unwrap();
     }
 
     /// Admits a read as the first of its turn, and says whether the server had room for it.
@@ -152,6 +156,18 @@ async fn a_local_read_is_answered_although_its_callers_other_reads_wait_for_the_
     scene.flood(SAVED);
     assert!(scene.offer(INGESTED), "a read of memory was refused");
     assert!(scene.offer_in_a_burst(INGESTED), "a queued read of memory was refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn misses_that_the_disk_has_not_served_take_no_room_from_hits() {
+    let mut scene = Scene::with_budgets_of(Some(2 * BUDGET_BYTES)).await;
+    scene.ingest().await;
+    while scene.offer(SAVED) {
+        assert!(!scene.are_answered_within(Duration::from_millis(1)).await);
+    }
+    assert!(!scene.requests.server.status().disk_reads_stalled);
+    assert!((0..100).all(|_| scene.offer_in_a_burst(INGESTED)), "a hit was refused");
+    assert_eq!(scene.answer_queue(), 100);
 }
 
 #[tokio::test(start_paused = true)]

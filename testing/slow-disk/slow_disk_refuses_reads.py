@@ -1,4 +1,4 @@
-"""A disk that takes 100 ms for each read has reads refused, although the store is idle and well.
+"""A disk that takes 100 ms for each read must not have reads refused while the store is idle and well.
 
 With --control the disk hangs altogether, and the server goes round it.
 """

@@ -1,4 +1,4 @@
-"""A cache disk that writes slowly holds compaction back until appends are refused.
+"""A cache disk that writes slowly must not hold compaction back until appends are refused.
 
 With --control the disk's writes hang altogether, and the server goes round it.
 """
