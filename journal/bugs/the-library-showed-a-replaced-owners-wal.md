@@ -19,12 +19,30 @@ Changed pages, `marks`, `save`, `WriteLock::acquire`, `state`, `commits`, `lsn_a
 `mark_before` check the route before they report WAL that may not be durable. A client remembers how
 far it has checked or written, so it asks once for each new position of another client.
 
-All of these calls, [changed pages included](changed-pages-needed-a-controller.md), are promised
-to work without controllers, so they skip the check while none answers. They can then still show
-such WAL, but only from [a server whose clocks all stopped](a-machine-whose-clocks-all-stop-answers.md)
-or [whose lone controller was replaced](two-lone-controllers-both-lead.md).
-
 The test is `no_call_tells_a_reader_of_the_wal_that_a_replaced_owner_took`.
 
 The cost is that lookup, which SQLite connections in different processes pay when they meet each
 other's undurable commits. Reads and a single writer make none.
+
+## Without controllers
+
+All of these calls, [changed pages included](changed-pages-needed-a-controller.md), are promised to
+work without controllers, so at first they skipped the check while none answered. They then still showed
+the WAL of [a server whose clocks all stopped](a-machine-whose-clocks-all-stop-answers.md).
+
+| Option | Verdict |
+|---|---|
+| Wait until the WAL is durable | A reader may not flush, and an owner does so by itself only within 60 s. |
+| Report only durable WAL | The marks would be up to 60 s old, and would go back when the controllers fail. |
+| Doubt a server only after a long silence | A client that connects after the suspension has heard no silence. |
+| Have the server check the store for each such call | It would be the fastest, but needs a new request in the protocol. |
+| Have the server wait out a lease, and ask it again | Chosen. |
+
+The library sends a watch that waits for 0.85 s. The server times that wait, so its lease runs out even
+if its clocks had stopped. A second request then needs a new lease, which a replaced owner cannot get.
+The watch ends at once if the WAL becomes durable, as a SQLite commit soon does.
+
+The cost is up to 0.85 s for each new position of another client, and only while no controller confirms
+the route. A call with a shorter deadline is `unavailable`, but the check goes on, and the next call for
+that position does not wait. It cannot help if a controller renews the replaced owner's lease, which
+assumption G allows in two cases. The test is `without_a_controller_undurable_wal_is_shown_only_if`.

@@ -2,19 +2,21 @@
 //!
 //! A check waits for the controller unless that is known to be down. The first check that fails
 //! starts a probe in the background, and while the probe runs, no handle of the client waits.
+//! WAL that is not durable is then vouched for by its owner's lease.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_protocol::wire::Marks;
-use tidewell_types::{Error, Generation, Lsn};
+use tidewell_protocol::wire::{Marks, Operation};
+use tidewell_types::{Error, Generation, Lsn, SERVING_LEASE_WAIT};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::router::Router;
 use crate::routes::{Owner, Whereabouts};
-use crate::tenant::Tenant;
+use crate::tenant::{SLOW_CALL, Setback, Tenant, Timing};
+use crate::writer::ask_for_marks;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Checks are skipped for about this long after a controller is back.
@@ -114,17 +116,16 @@ impl Tenant {
     }
 
     /// To be called before the caller is told of WAL up to `lsn` that may not be durable. It fails
-    /// if the controller knows of a later owner, because a replaced one may have taken that WAL.
-    /// Like [`Tenant::check_route`], it does not depend on the controller.
+    /// if a replaced owner may have taken that WAL. It asks the controller, but does not depend on it.
     pub(crate) async fn check_undurable(
         &self,
-        owner: &Owner,
+        owner: &Arc<Owner>,
         generation: Generation,
         lsn: Lsn,
         deadline: Instant,
-    ) -> Result<(), Error> {
+    ) -> Result<(), Setback> {
         if *self.whereabouts.checked_wal.lock() >= (generation, lsn) {
-            return self.accept(owner, generation);
+            return Ok(self.accept(owner, generation)?);
         }
         let silent_from = Instant::now() + CHECK_TIMEOUT;
         let check = timeout_at(deadline, Box::pin(self.check_route())).await;
@@ -137,17 +138,46 @@ impl Tenant {
         self.accept(owner, generation)?;
         if check == RouteCheck::Made && self.whereabouts.is_confirmed() {
             self.note_checked(generation, lsn);
+            return Ok(());
         }
+        // This goes on after a short deadline too, so that the next call need not wait.
+        let proof = tokio::spawn(self.clone().outlast_lease(owner.clone(), generation, lsn));
+        timeout_at(deadline, proof).await.ok().and_then(Result::ok).ok_or(Setback::TimedOut)?
+    }
+
+    /// Succeeds once the WAL up to `lsn` is durable, or its owner has answered on a later lease than
+    /// the one on which it took that WAL. A replaced owner can do neither.
+    ///
+    /// The owner times the wait, so it uses up the lease even if all its clocks have stood still.
+    async fn outlast_lease(
+        self,
+        owner: Arc<Owner>,
+        generation: Generation,
+        lsn: Lsn,
+    ) -> Result<(), Setback> {
+        // A lease is checked as a request arrives, so a second one must follow the wait.
+        for wait in [SERVING_LEASE_WAIT, Duration::ZERO] {
+            let now = Instant::now();
+            let deadline = now + (wait + SLOW_CALL).max(self.context.deadline);
+            let timing = Timing { began: now, started: now, wait, deadline };
+            let watch = Operation::Watch { durable_above: Lsn(lsn.0.saturating_sub(1)) };
+            let marks = ask_for_marks(&self, &owner, watch, timing).await?;
+            self.accept(&owner, generation)?;
+            if marks.durable.lsn >= lsn {
+                break;
+            }
+        }
+        self.note_checked(generation, lsn);
         Ok(())
     }
 
-    /// The same for marks.
+    /// As [`Tenant::check_undurable`], for marks.
     pub(crate) async fn check_marks(
         &self,
-        owner: &Owner,
+        owner: &Arc<Owner>,
         marks: Marks,
         deadline: Instant,
-    ) -> Result<Marks, Error> {
+    ) -> Result<Marks, Setback> {
         if marks.ingested != marks.durable {
             self.check_undurable(owner, marks.generation, marks.ingested.lsn, deadline).await?;
         }

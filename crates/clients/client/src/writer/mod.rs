@@ -29,7 +29,8 @@ pub use lock::WriteLock;
 pub use parts::LargeEntry;
 pub use resend_buffer::Progress;
 use resend_buffer::ResendBuffer;
-use send_task::{READ_MARKS, SendTask, ask_for_marks};
+pub(crate) use send_task::ask_for_marks;
+use send_task::{READ_MARKS, SendTask};
 pub use state::{OnProgress, WriterOptions};
 use state::{Role, WriterState};
 
@@ -87,7 +88,7 @@ impl Tenant {
         let read_marks = |owner: Arc<Owner>, timing| async move {
             let timing = Timing { wait: Duration::ZERO, ..timing };
             let marks = ask_for_marks(self, &owner, READ_MARKS, timing).await?;
-            Ok(self.check_marks(&owner, marks, deadline).await?)
+            self.check_marks(&owner, marks, deadline).await
         };
         self.persist(Retries::Unbudgeted, deadline, read_marks).await.0
     }
@@ -98,7 +99,7 @@ impl Tenant {
         let deadline = Instant::now() + self.context.deadline;
         let flush = |owner: Arc<Owner>, timing| async move {
             let marks = ask_for_marks(self, &owner, Operation::Flush { through }, timing).await?;
-            Ok(self.check_marks(&owner, marks, deadline).await?)
+            self.check_marks(&owner, marks, deadline).await
         };
         self.persist(Retries::Unbudgeted, deadline, flush).await.0
     }
@@ -119,7 +120,7 @@ impl Tenant {
                     outcome = Ok(marks);
                 }
             }
-            Ok(self.check_marks(&owner, outcome?, deadline).await?)
+            self.check_marks(&owner, outcome?, deadline).await
         };
         self.persist(Retries::Unbudgeted, deadline, flush).await.0
     }

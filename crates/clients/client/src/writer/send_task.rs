@@ -38,7 +38,7 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 pub(super) const READ_MARKS: Operation = Operation::Watch { durable_above: Lsn(0) };
 
 /// Sends a request that is answered with marks.
-pub(super) async fn ask_for_marks(
+pub(crate) async fn ask_for_marks(
     tenant: &Tenant,
     owner: &Owner,
     operation: Operation,

@@ -6,7 +6,7 @@ use tidewell_client::{ClientOptions, Position, ReadConnections};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Operation, Pages, Response};
 use tidewell_types::{
-    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo,
+    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo, SERVING_LEASE,
 };
 
 use crate::peers::{Scene, Server, marks, name, route, soon};
@@ -55,6 +55,35 @@ async fn a_new_handle_goes_by_its_clients_route_while_the_controller_is_down() {
     tokio::select! {
         told = soon(handle.marks()) => assert_eq!(told, Ok(marks(1, LATER, LATER))),
         _ = repeat(&mut scene.server, || Response::Marks(marks(1, LATER, LATER))) => {}
+    }
+}
+
+/// Plays an owner with undurable WAL whose clocks run only while a request waits, as if they had
+/// stopped at all other times. It has a whole lease left, and gets another only if `may_renew`.
+async fn serve_on_stopped_clocks(server: &mut Server, may_renew: bool) -> ! {
+    let mut clock = Duration::ZERO;
+    loop {
+        let asked = server.next().await;
+        asked.answer(match may_renew || clock < SERVING_LEASE {
+            true => Response::Marks(marks(1, LATER, EMPTY)),
+            false => Response::Refused { error: Error::unavailable("no lease"), marks: None },
+        });
+        clock += Duration::from_millis(asked.wait_ms.into());
+    }
+}
+
+#[tokio::test]
+async fn without_a_controller_undurable_wal_is_shown_only_if_its_owner_gets_another_lease() {
+    for is_replaced in [false, true] {
+        let mut scene = Scene::new().await;
+        scene.tenant.route().await.unwrap();
+        scene.controller.directory.send_modify(|directory| directory.is_down = true);
+        let reader = scene.tenant.with_deadline(Duration::from_secs(2));
+        let told = tokio::select! {
+            told = reader.marks() => told.map(|it| it.ingested).map_err(|it| it.code),
+            never = serve_on_stopped_clocks(&mut scene.server, !is_replaced) => never,
+        };
+        assert_eq!(told, if is_replaced { Err(ErrorCode::Unavailable) } else { Ok(LATER) });
     }
 }
 
