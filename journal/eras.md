@@ -1,4 +1,4 @@
-# An adopted cluster's keys end in its id
+# A cluster's keys end in its id
 
 ## The problem
 
@@ -30,7 +30,7 @@ None was timed, since they differ in safety and size.
 Within one line of descent, generations rise at each adoption, so a short list of *eras* maps each
 generation to its writer. One wrapper around the bucket adds the id, and drops other clusters' keys
 from listings. The order of keys is unchanged, so no rule above the wrapper changed, and neither did
-the index's format. A cluster that was never adopted has the keys that it had.
+the index's format. A cluster that an earlier version made has the keys that it had.
 
 ## What it replaced
 
@@ -54,8 +54,26 @@ The random walk held in 7 of 7 runs with the trigger left in. It checked 3.2 mil
 of backups, 88 moves and 131 backups that were copied over the bucket. Of the tests in the index's
 `only_copy/eras.rs`, two fail if all clusters share an id, three without the record, and one without the fence.
 
+## Unrelated clusters
+
+At first only an adoption began an era. Two clusters that were each made by `init` then had the same
+keys, and the backup of one replaced the other's tenants. The model shows that with the flaw `InitBeginsNoEra`.
+
+| Option | Verdict |
+|---|---|
+| Add the id only to the keys of backups | It would protect old clusters too, and leave live keys alone. But a backup could no longer repair its own bucket by a plain copy, which the manual allows. |
+| Begin an era at every `init` | Chosen. It begins at generation 0, so generations and index numbers are as they were. Every test and tool that takes a key apart had to learn the ending. |
+
+`init` writes the label and then the record, so that one which loses its prefix to a first backup leaves
+no record there. Three things had rested on "an era means an adoption":
+
+- A backup may be copied into a prefix that `init` has labelled and nobody has used, and adopted there.
+  That prefix now has an era, so the adoption asks whether any name has a head in it.
+- An adoption compared a head's number with the manifest's. That says nothing if the backup is unrelated.
+- An emptied bucket may keep its record. `init` begins another era there, or the former cluster's backup would fit.
+
 ## What remains
 
-Two clusters that were each made by `init` have the same keys, so the backup of an unrelated cluster can
-still replace tenants. Beginning an era at every `init` would close that for new clusters. A cluster that version 0.2.0 or earlier adopted has plain keys until it is adopted
-once more. A bucket that loses both its labels and its newest record of eras falls back to the era before.
+What version 0.2.0 or an earlier one wrote keeps its plain keys, so two clusters of those versions can
+still overwrite each other's objects. The upgrade steps say so. A bucket that loses both its labels and
+its newest record of eras falls back to the era before, or to plain keys.

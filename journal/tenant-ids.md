@@ -43,11 +43,24 @@ A request makes the same one comparison. A connection's table of tokens keeps it
 entry's expiry now has 32 bits. Issuing a tenant's token takes a lookup and a request, or 5 s if the
 cluster is down.
 
+## Tokens without an id after an adoption
+
+The former cluster may have given the name to another tenant after the backup. That tenant's tokens
+without an id then read the backup's tenant. Nothing in the backup tells them from rightful ones.
+
+| Option | Verdict |
+|---|---|
+| Take them all | That was the leak. |
+| Refuse all from before the adoption | It needs no new field, but refuses long-lived tokens of which there is no doubt. |
+| Refuse those from between the backup and the adoption | Chosen. The index lists that *gap*. With short-lived tokens it covers nearly all that are in use, so their clients need new ones. |
+
+A gap begins with the last run that copied the tenant, which is not the last run if that one failed for it.
+One gap that grows would refuse all tokens from between two adoptions, so an index has four, and joins the oldest.
+
 ## Limits
 
 - A derived id changes from one attachment to the next once a name has had 32, and at an earlier
   version's adoption. A restore over a tombstone then also accepts an index of the same namespace from
   one of the last 32 attachments. Any other such backup counts as another tenant's, and needs new tokens.
-- Tokens without an id keep [their limits](charging-at-the-front.md#which-tenant-a-token-is-for). After
-  an adoption, such a token of a tenant that got the name after the backup reaches the backup's tenant.
-  Refusing all that were issued after the backup would refuse nearly every rightful one.
+- Tokens without an id keep [their limits](charging-at-the-front.md#which-tenant-a-token-is-for).
+- The adoption of a whole bucket's copy adds no gap, since a move stops the cluster before it copies.

@@ -70,7 +70,7 @@ def damaged_bucket():
                 1  # in the root, or in page 0, which follows the time list
             )
             run.cluster.request(
-                "PUT", f"{run.env['AWS_ENDPOINT_URL']}/_emulator/object?key={key}", bytes(body), 5
+                "PUT", f"{run.env['AWS_ENDPOINT_URL']}/_emulator/object?key={key}{run.key_ending}", bytes(body), 5
             )
         for key in (
             "objects/missing/1/1-0",

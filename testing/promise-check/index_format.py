@@ -132,6 +132,7 @@ def parse_root(data):
     for _ in range(sum(n for flag, n in {16: 3, 32: 4, 64: 2, 128: 1}.items() if flags & flag)):
         r.varint()
     r.take(8 if flags & 256 else 0)  # the tenant's id
+    [r.varint() for _ in range(flags & 512 and 2 * r.varint())]  # the gaps in its history
     for _ in range(r.varint()):
         key = f"objects/{root['tenant']}/{root['created']}/{r.varint()}-{r.varint()}.chunk"
         root["chunks"][key] = key, r.varint(), int.from_bytes(r.take(4), "little")

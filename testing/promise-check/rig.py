@@ -18,6 +18,7 @@ import tempfile
 import threading
 import time
 import traceback
+import urllib.parse
 
 from basics import now
 from bucket_watch import BucketWatch
@@ -27,6 +28,10 @@ from wire import CODES, Cluster
 HERE = os.path.dirname(os.path.abspath(__file__))
 BIN = os.path.abspath(os.environ.get("TIDEWELL_BIN", "target/release/tidewell"))
 SECOND_PURGE_SECONDS = 40
+# A request to the emulator for an index, a layer or a chunk.
+ERA_KEY = re.compile(
+    r"object\?key=(index/[^/]+/[0-9a-f]{16}|objects/[^/]+/\d+/\d+-\d+(\.chunk)?)"
+)
 WEATHER = {
     "latency_ms": 5,
     "latency_p99_ms": 60,
@@ -282,6 +287,7 @@ class Rig:
                 "an answer's CRCs were missing or wrong", {"message": message}
             ),
         )
+        self.key_ending = ""
         self.bucket = BucketWatch(
             self.emulator, self.record, self.violate, options.index_delay_seconds or 120
         )
@@ -326,6 +332,9 @@ class Rig:
                 assert relay.stdout.readline(), "a relay ended"
 
     def emulator(self, method, path, body=None, timeout=60):
+        """Callers deal in plain keys. This adds and removes the id that ends the cluster's own."""
+        if ERA_KEY.fullmatch(urllib.parse.unquote(path)):
+            path += self.key_ending
         code, data = self.cluster.request(
             method,
             f"{self.env['AWS_ENDPOINT_URL']}/_emulator/{path}",
@@ -336,6 +345,8 @@ class Rig:
             else None,
             timeout,
         )
+        if code == "ok" and path.startswith(("objects?", "feed?", "log", "uploads")):
+            return data.replace(f'{self.key_ending}"'.encode(), b'"')
         return data if code == "ok" else None
 
     def set_faults(self, path, faults):
@@ -386,6 +397,7 @@ class Rig:
             return done.stdout
 
         self.env["TIDEWELL_CLUSTER_ID"] = re.search(r"\b[0-9a-f]{32}\b", tidewell("init"))[0]
+        self.key_ending = "." + self.env["TIDEWELL_CLUSTER_ID"]
         for port in self.store_ports:
             tidewell("endpoint", "add", f"http://127.0.0.1:{port}")
 

@@ -14,8 +14,8 @@ use tidewell_auth::{Scope, Token};
 use tidewell_controller::{
     Lease, Policy, Port, Records, RevocationReader, Standing, Storage, StorageError, Timing,
 };
-use tidewell_index::init_label;
 use tidewell_index::testing::TestBucket;
+use tidewell_index::upgrade;
 use tidewell_net::Network;
 use tidewell_protocol::control::{REGISTER_PATH, Revocations};
 use tidewell_server::{Config, Environment, Threads};
@@ -187,10 +187,11 @@ fn names_a_backup(path: &str, body: &[u8]) -> bool {
     has("\\u") || has("backup") || has("s3:") && path != REGISTER_PATH
 }
 
-/// Gives the bucket the label of a new cluster, in the place of any that the input had.
+/// Gives the bucket a new label in the place of any that the input had. An upgrade's begins no era, so
+/// the input's plain keys count.
 async fn label(bucket: &TestBucket) -> ClusterId {
     let empty = TestBucket::new(1);
-    let (label, _) = init_label(&empty.store(), URL, None).await.unwrap();
+    let label = upgrade(&empty.store(), URL, None, |_, _| {}).await.unwrap().label;
     bucket.keys().iter().filter(|key| key.starts_with("label/")).for_each(|key| bucket.lose(key));
     empty.keys().iter().for_each(|key| bucket.plant(key, empty.object(key).unwrap()));
     label.id

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewell_client::Tenant;
 use tidewell_emulator::Control;
+use tidewell_index::keys::without_era;
 use tidewell_types::Error;
 
 use crate::record::Asked;
@@ -27,10 +28,11 @@ impl Inventory {
     ) -> Result<Inventory, Error> {
         subject.ask_state(Asked::Other, tenant.sweep()).await?;
         let named: Keys = tenant.layers().await?.into_iter().map(|it| it.object).collect();
-        let mut stored = list(store, prefix).await?;
+        let plain = |keys: Keys| Keys::from_iter(keys.iter().map(|key| without_era(key).into()));
+        let mut stored = plain(list(store, prefix).await?);
         stored.retain(|key| !key.ends_with(".chunk"));
         // An inline layer's key is that of the index which holds it.
-        stored.extend(&list(store, &format!("index/{}/", subject.name)).await? & &named);
+        stored.extend(&plain(list(store, &format!("index/{}/", subject.name)).await?) & &named);
         Ok(Inventory { named, stored })
     }
 

@@ -1,7 +1,7 @@
 //! Rule 17: a backup that is copied over a cluster's bucket changes nothing, whoever made it.
 //!
-//! One cluster is made by `init`, and two more adopt a backup or a copy of a bucket. Each commits, and
-//! may be backed up. Any backup may be copied over any bucket, and any label may be lost and replaced.
+//! One cluster is made by `init`. Two more are made so too, or adopt a backup or a copy of a bucket. Each
+//! commits, and may be backed up. Any backup may be copied over any bucket, and any label may be lost and replaced.
 //! Each adoption begins at a number of any height above what it has found, so no clock is assumed.
 //!
 //! There is one name, and each index holds an inline layer that all its descendants need.
@@ -22,6 +22,8 @@ pub enum Flaw {
     KeysHaveNoId,
     /// Only the adoption of a backup begins an era, and that of a copied bucket does not.
     CopyKeepsTheEra,
+    /// Only an adoption begins an era, and `init` does not.
+    InitBeginsNoEra,
     /// Only the label lists the eras.
     ErasAreLostWithTheLabel,
 }
@@ -37,6 +39,7 @@ pub struct Eras {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the names say it")]
 pub enum Step {
+    Init,
     Commit(usize),
     BackUp(usize),
     AdoptBackup { of: usize, leap: u8 },
@@ -99,6 +102,15 @@ pub struct World {
 }
 
 impl Eras {
+    fn init(&self, id: usize) -> Bucket {
+        if self.flaw != Some(Flaw::InitBeginsNoEra) {
+            return self.adopt(Bucket::default(), id, 1);
+        }
+        let mut bucket = Bucket::default();
+        bucket.commit(1, id);
+        bucket
+    }
+
     fn adopt(&self, mut bucket: Bucket, id: usize, leap: u8) -> Bucket {
         let first = bucket.head_number() + leap;
         bucket.eras.push((first, (self.flaw != Some(Flaw::KeysHaveNoId)).then_some(id)));
@@ -112,13 +124,12 @@ impl Model for Eras {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let mut first = Bucket::default();
-        first.commit(1, 0);
-        vec![World { clusters: vec![first], backups: BTreeMap::new() }]
+        vec![World { clusters: vec![self.init(0)], backups: BTreeMap::new() }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         let may_adopt = world.clusters.len() < CLUSTERS;
+        steps.extend(may_adopt.then_some(Step::Init));
         for (of, bucket) in world.clusters.iter().enumerate() {
             if bucket.confirmed.iter().filter(|it| it.1 == of).count() <= COMMITS_PER_CLUSTER {
                 steps.push(Step::Commit(of));
@@ -141,6 +152,7 @@ impl Model for Eras {
         let World { clusters, backups } = &mut next;
         let new_id = clusters.len();
         match step {
+            Step::Init => clusters.push(self.init(new_id)),
             Step::Commit(id) => {
                 let number = clusters[id].head_number() + 1;
                 clusters[id].commit(number, id);

@@ -129,6 +129,11 @@ impl Cluster {
         self.id
     }
 
+    /// The key under which the bucket holds an index, a layer or a chunk that this cluster has written.
+    pub fn stored_key(&self, plain: &str) -> String {
+        format!("{plain}.{}", self.id)
+    }
+
     /// What an operator should be told of the bucket, such as that it has been upgraded.
     pub fn remarks(&self) -> String {
         self.remarks.lock().clone()

@@ -118,7 +118,7 @@ pub struct Hold {
     /// Only those of this kind.
     pub method: Option<Method>,
     /// Only those with a key that starts so. One such key holds a whole batch delete.
-    /// As in a shell's `PREFIX*`, the rest of the key must not start with a dot. So `index/` lets
+    /// As in a shell's `PREFIX*`, a folder's hidden keys do not match. So `index/` lets
     /// `index/.probe` pass, with which a starting server tests its permissions.
     #[serde(default)]
     pub key_prefix: String,
@@ -159,7 +159,7 @@ pub struct HoldId(pub(crate) u64);
 pub struct FeedFilter {
     /// Such as `index/`.
     pub body_prefixes: Vec<String>,
-    /// Such as `.chunk`.
+    /// Such as `.chunk`. One more extension may follow in the key.
     pub body_suffixes: Vec<String>,
     /// Keeps only the last so many bytes of each body. An index has its root at its end, after an
     /// inline layer of up to 1 MiB that would soon fill the feed. Bodies that are chosen by their

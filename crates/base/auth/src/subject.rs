@@ -35,7 +35,11 @@ impl Subject {
         match self {
             Subject::Any => Ok(()),
             Subject::Id(id) if id == rule.id => Ok(()),
-            Subject::AsOf(issued) if issued.unix_ms >= rule.from_unix_ms => Ok(()),
+            Subject::AsOf(IssueTime { unix_ms })
+                if unix_ms >= rule.from_unix_ms && !rule.gaps.contains(unix_ms) =>
+            {
+                Ok(())
+            }
             _ => Err(self.refusal(tenant)),
         }
     }
@@ -47,7 +51,7 @@ impl Subject {
                 "another tenant may have had the name {tenant}, so its tokens need the claim tenant_id or iat"
             ),
             Subject::AsOf(_) => format!(
-                "the token names no tenant_id, and may be for an earlier tenant {tenant}; issue a new one"
+                "the token names no tenant_id, and may be for another tenant {tenant}; issue a new one"
             ),
             _ => format!("the token is for another tenant with the name {tenant}; issue a new one"),
         })

@@ -140,15 +140,6 @@ impl From<Nonce> for TenantId {
     }
 }
 
-/// Which of the tokens for a name are for its present tenant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TokenRule {
-    /// A token that names an id must name this one.
-    pub id: TenantId,
-    /// A token without an id must have been issued at this Unix millisecond or later.
-    pub from_unix_ms: u64,
-}
-
 /// A running hash of a log, which tells apart two histories that reach the same position.
 ///
 /// It guards against accidents, not against forgery. As text it is 16 hexadecimal digits.

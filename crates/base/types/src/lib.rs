@@ -17,6 +17,7 @@ mod request_progress;
 mod settings;
 mod throttle;
 mod time;
+mod token_rule;
 mod usage;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
@@ -26,7 +27,7 @@ pub use diff::{PATCH_OVERHEAD_BYTES, differing_ranges};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
 pub use ids::{
     ClusterId, Digest, Generation, Incarnation, Lsn, Mark, Nonce, PageNo, RevocationId, ServerId,
-    TenantId, TenantName, TokenRule,
+    TenantId, TenantName,
 };
 pub use index::{IndexState, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
@@ -41,6 +42,7 @@ pub use request_progress::{RequestClass, RequestKind, RequestProgress, StalledRe
 pub use settings::{Retention, TenantLimits, TenantSettings};
 pub use throttle::ThrottleCause;
 pub use time::{LATEST_UNIX_MS, TimeRun, end_of_second_ms, last_unix_ms, unix_ms};
+pub use token_rule::{HistoryGaps, TokenRule};
 pub use usage::UsageCounts;
 
 /// The size of every page, in bytes.

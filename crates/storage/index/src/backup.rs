@@ -31,9 +31,10 @@ pub use self::error::BackupError;
 use self::manifest::{Entry, Manifest};
 pub use self::manifest::{backup_url, find_eras, find_in_backup};
 use self::needed::KeptObjects;
-pub(crate) use self::provenance::has_been_served;
+pub(crate) use self::provenance::{has_been_served, has_used_own_era};
 use self::tenant_copy::{Copied, Outcome, TenantCopy};
 pub use self::witness::{ConfirmedHead, Witness};
+use crate::index::Succession;
 use crate::keys;
 use crate::label::{
     ERAS, LABELS, Label, LabelError, find_label, has_keys, label_as_backup, read_label,
@@ -115,8 +116,8 @@ pub struct Backup<'a> {
 impl Backup<'_> {
     /// Copies at least what each tenant had made durable when this was called.
     pub async fn run(&self) -> Result<BackupReport, BackupError> {
-        let started_unix_ms = self.to.unix_ms();
         let label = self.claim_destination().await?;
+        let started_unix_ms = checked_unix_ms(self.to);
         let eras = self.from.eras();
         self.to.set_eras(eras.clone());
         let (cluster, series) = (Some(label.id), Some(label.series.unwrap_or_default()));
@@ -127,6 +128,8 @@ impl Backup<'_> {
         let mut manifest = Manifest { started_unix_ms, ..earlier.clone() };
         let kept = KeptObjects::new(self.to, self.to_url, &earlier);
         let mut report = self.copy_tenants(&kept, &mut manifest).await?;
+        let stale = report.failed.keys().filter(|name| earlier.entries.contains_key(*name));
+        manifest.stale = stale.map(|name| (name.clone(), earlier.copied_unix_ms(name))).collect();
         manifest.number = kept.next_number();
         report.replaced.extend(manifest.replaced.iter().map(|(tenant, entry)| ReplacedTenant {
             tenant: tenant.clone(),
@@ -244,6 +247,12 @@ impl Backup<'_> {
             || self.from.seems_down()
             || self.to.seems_down()
     }
+}
+
+/// The time on this machine, or the store's if they disagree. Tokens are judged by it.
+fn checked_unix_ms(store: &Store) -> u64 {
+    let seconds = store.bucket().clock_seconds().unwrap_or(0);
+    Succession::now_ms(store.unix_ms(), seconds.saturating_mul(1000), seconds)
 }
 
 /// Whether the keys under the URL `inner` could be taken for those of the bucket at `outer`.

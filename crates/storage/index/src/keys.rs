@@ -6,6 +6,7 @@ use tidewell_layer::{Namespace, ObjectName};
 use tidewell_types::{Generation, RevocationId, TenantName};
 
 pub use tidewell_layer::index_key as index;
+pub use tidewell_store::without_era;
 
 use crate::index::Borrower;
 

@@ -12,7 +12,8 @@ mod error;
 mod format;
 
 use tidewell_store::{
-    Condition, Eras, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+    Condition, Era, Eras, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store,
+    Tries,
 };
 use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
@@ -95,9 +96,20 @@ impl Label {
 
     fn with_eras(self, eras: Eras) -> Label {
         // A name may lose every index and receipt. A forced attach then knows only the floor.
-        let least =
-            eras.0.last().map_or(0, |era| era.first.0.saturating_add(FORCED_GENERATION_ROOM));
+        let least = match eras.first_generation() {
+            Generation(0) => 0,
+            Generation(first) => first.saturating_add(FORCED_GENERATION_ROOM),
+        };
         Label { generation_floor: self.generation_floor.max(Generation(least)), eras, ..self }
+    }
+
+    /// The same label for a cluster that inherits nothing, and so begins an era. An emptied bucket
+    /// may still have the record of a former cluster's eras.
+    fn with_own_era(self) -> Label {
+        let mut eras = self.eras.clone();
+        let first = Generation(eras.0.last().map_or(0, |era| era.first.0.saturating_add(1)));
+        eras.0.push(Era { first, cluster: Some(self.id), restored_unix_ms: 0 });
+        self.with_eras(eras)
     }
 
     /// The same label for a backup, in which the manifest alone says which indexes count.
@@ -222,23 +234,38 @@ pub async fn init_label(
         Ok(_) | Err(LabelError::Empty { .. }) => {}
         Err(error) => return Err(error),
     }
-    let (label, is_new) = ensure_label(store, url, name).await?;
+    let (label, is_new) =
+        label_unless_labelled(store, url, Label::new(store, url, name).with_own_era()).await?;
     // A first backup may have found the prefix empty too. Its label has another key, so each of the
     // two looks for the other's label after it has written its own.
     if is_new && let Some(backup) = read_number(store, BACKUP_NUMBER).await? {
         store.delete(None, &[key_of(1)]).await;
         backup.into_label(url)?.check_url(url)?;
     }
+    // A run that was killed may have written only the label.
+    if label.eras.last_cluster() == Some(label.id) {
+        eras::record_eras(store, &label.eras).await?;
+    }
+    store.set_eras(eras::read_eras(store, label.eras.clone()).await?);
     Ok((label, is_new))
 }
 
-/// As [`init_label`], whatever else the bucket holds. This is the last step of an upgrade.
+/// As [`init_label`], but it keeps whatever the bucket holds, and so begins no era. This is the last
+/// step of an upgrade.
 pub(crate) async fn ensure_label(
     store: &Store,
     url: &str,
     name: Option<&str>,
 ) -> Result<(Label, bool), LabelError> {
-    let new = Label::new(store, url, name);
+    label_unless_labelled(store, url, Label::new(store, url, name)).await
+}
+
+/// Writes `new` as the first label, or else gives its name to the label in force.
+async fn label_unless_labelled(
+    store: &Store,
+    url: &str,
+    new: Label,
+) -> Result<(Label, bool), LabelError> {
     let label = revise(store, |newest| {
         let Some(newest) = newest else { return Ok(new.clone()) };
         let label = newest.into_label(url)?;

@@ -2,7 +2,7 @@
 
 use tidewell_store::Store;
 
-use crate::backup::{BackupError, has_been_served};
+use crate::backup::{BackupError, has_been_served, has_used_own_era};
 use crate::keys;
 use crate::label::{LABELS, LabelError, has_keys, read_label};
 use crate::scrub::{Finding, ScrubOptions, ScrubReport, scrub, scrub_backup};
@@ -27,7 +27,7 @@ pub async fn scrub_with_label(
         Err(_) => has_keys(store, keys::MANIFESTS).await?,
     };
     let is_backup = may_be_backup
-        && store.eras().last_cluster().is_none()
+        && !has_used_own_era(store, url).await?
         && !has_been_served(store, url).await?;
     let mut report = match is_backup {
         true => scrub_backup(store, url, options, progress).await?,

@@ -1,9 +1,8 @@
-//! Keeps apart the indexes and layers of clusters that descend from one another (rule 17).
+//! Keeps apart the indexes and layers of all clusters, whether or not they are related (rule 17).
 //!
-//! Each adoption begins an *era*: the generations from its first up to the next era's. An index or an
-//! object of that era is stored under its plain key, followed by a dot and the id of the cluster that
-//! the adoption made. No other cluster writes such a key. The generations before the first era have
-//! plain keys.
+//! Each new cluster begins an *era*: the generations from its first up to the next era's. An index or
+//! an object of that era is stored under its plain key, followed by a dot and that cluster's id. No
+//! other cluster writes such a key. What version 0.2.0 and earlier ones wrote has plain keys.
 //!
 //! [`EraBucket`] adds and removes the ids, so all code above it deals in plain keys. Its listings leave
 //! out the keys of other clusters.
@@ -29,7 +28,7 @@ pub const NUMBERS_PER_GENERATION: u64 = 1000;
 pub struct Era {
     /// The lowest of them.
     pub first: Generation,
-    /// The id that ends their keys. A cluster that version 0.2.0 restored has plain keys.
+    /// The id that ends their keys. A cluster that version 0.2.0 made has plain keys.
     pub cluster: Option<ClusterId>,
     /// When the bucket was last restored from a backup, or else 0. It decides no key.
     pub restored_unix_ms: u64,
@@ -61,16 +60,19 @@ impl Eras {
 
     /// The plain key of a stored one. `None` if another cluster has written it.
     fn plain_key(&self, mut stored: String) -> Option<String> {
-        let plain = match stored.rsplit_once('.') {
-            Some((plain, _)) if generation_in(&stored).is_none() => plain,
-            _ => &stored,
-        };
+        let plain = without_era(&stored);
         if generation_in(plain).is_some() {
             let length = (self.stored_key(plain) == stored).then_some(plain.len())?;
             stored.truncate(length);
         }
         Some(stored)
     }
+}
+
+/// A stored key without the id that ends it, whichever cluster's that is.
+pub fn without_era(stored: &str) -> &str {
+    let plain = stored.rsplit_once('.').map_or(stored, |(plain, _)| plain);
+    if generation_in(stored).is_none() && generation_in(plain).is_some() { plain } else { stored }
 }
 
 /// The generation that decides the era of an index, a layer or a chunk. `None` for any other key.

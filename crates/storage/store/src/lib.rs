@@ -43,7 +43,7 @@ pub use client::Store;
 pub use damage::{Found, LayerEvidence, MOST_INDEX_BYTES};
 pub use deletion::DELETE_BATCH_KEYS;
 pub use download::Download;
-pub use eras::{Era, Eras, NUMBERS_PER_GENERATION};
+pub use eras::{Era, Eras, NUMBERS_PER_GENERATION, without_era};
 pub use link::{Lane, Request, Tries};
 pub use metrics::Operation;
 pub use options::{StoreOptions, WallClock};

@@ -166,11 +166,12 @@ async fn delete_live_objects(store_url: &Path, put_back: bool) {
     let head = store.list("index/").await.unwrap().remove(0).key;
     let index = store.get(&head).await.unwrap().unwrap();
     let layers = tidewell_index::summarize_root(&index).unwrap().layers;
-    for layer in layers.iter().filter(|layer| layer.key != head) {
-        let Some(body) = store.get(&layer.key).await.unwrap() else { continue };
-        store.delete(&layer.key).await.unwrap();
+    let (_, era) = head.rsplit_once('.').unwrap();
+    for key in layers.iter().map(|it| format!("{}.{era}", it.key)).filter(|key| *key != head) {
+        let Some(body) = store.get(&key).await.unwrap() else { continue };
+        store.delete(&key).await.unwrap();
         if put_back {
-            store.put(&layer.key, body).await.unwrap();
+            store.put(&key, body).await.unwrap();
         }
     }
 }

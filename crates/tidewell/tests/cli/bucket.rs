@@ -33,29 +33,30 @@ async fn a_scrub_of_a_mistyped_prefix_fails() {
 
 #[tokio::test]
 async fn a_scrub_passes_orphans_and_fails_on_damage() {
-    let (Site { shell, .. }, store, layer) = &store_alone().await;
-    store.put("objects/a/1/0-77", "stray").await.unwrap();
+    let (Site { shell, cluster, .. }, store, layer) = &store_alone().await;
+    let key = &cluster.stored_key(layer);
+    store.put(&cluster.stored_key("objects/a/1/0-77"), "stray").await.unwrap();
     let report = shell.json(&format!("scrub --deep {STORE}")).await;
     assert_eq!((&report["layers"], &report["orphans"][0]["bytes"]), (&json!(1), &json!(5)));
 
-    let mut bytes = store.get(layer).await.unwrap().unwrap().to_vec();
+    let mut bytes = store.get(key).await.unwrap().unwrap().to_vec();
     bytes[12] ^= 1;
-    store.put(layer, bytes).await.unwrap();
+    store.put(key, bytes).await.unwrap();
     shell.text(&format!("scrub {STORE}")).await;
     assert!(shell.fails(&format!("scrub --deep {STORE}"), "damaged: 1").await.contains(layer));
     shell.fails(&format!("inspect {layer} {STORE}"), "inline layer").await;
     shell.fails(&format!("inspect objects/a/1/0-77 {STORE}"), "neither a whole layer").await;
 
-    store.delete(layer).await.unwrap();
+    store.delete(key).await.unwrap();
     assert!(shell.fails(&format!("scrub {STORE}"), "damaged: 1").await.contains(layer));
 }
 
 #[tokio::test]
 async fn a_layer_and_an_index_are_inspected_in_a_bucket_and_as_files() {
-    let (Site { shell, dir, .. }, store, layer) = &store_alone().await;
+    let (Site { shell, dir, cluster, .. }, store, layer) = &store_alone().await;
     let file = dir.path().join("copy");
     let inspect_both = async |key: &str| {
-        fs::write(&file, store.get(key).await.unwrap().unwrap()).unwrap();
+        fs::write(&file, store.get(&cluster.stored_key(key)).await.unwrap().unwrap()).unwrap();
         let in_bucket = shell.json(&format!("inspect --versions {key} {STORE}")).await;
         [in_bucket, shell.json(&format!("inspect --versions {}", file.display())).await]
     };
@@ -81,11 +82,11 @@ async fn a_layer_and_an_index_are_inspected_in_a_bucket_and_as_files() {
 
 #[tokio::test]
 async fn an_object_that_is_garbled_on_its_way_is_not_called_damaged() {
-    let (Site { shell, .. }, store, layer) = &store_alone().await;
+    let (Site { shell, cluster, .. }, store, layer) = &store_alone().await;
     let faults = tidewell_emulator::Faults { corrupt: 1.0, ..Default::default() };
     store.set_faults(&faults).await.unwrap();
     shell.fails(&format!("inspect {layer} {STORE}"), "keeps arriving damaged").await;
     store.set_faults(&Default::default()).await.unwrap();
-    store.put(layer, "rotten").await.unwrap();
+    store.put(&cluster.stored_key(layer), "rotten").await.unwrap();
     shell.fails(&format!("inspect {layer} {STORE}"), "is neither").await;
 }

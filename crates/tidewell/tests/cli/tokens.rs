@@ -124,6 +124,36 @@ async fn after_an_adoption_a_deleted_tenants_token_does_not_read_another_cluster
 }
 
 #[tokio::test]
+async fn an_adopted_tenant_refuses_the_tokens_without_an_id_from_between_backup_and_adoption() {
+    let estate = Estate::new().await;
+    let mut cluster = estate.start("former").await;
+    cluster.create("shop", "first").await;
+    let (mut own, mut others) = (Vec::new(), Vec::new());
+    for backup in ["january", "february"] {
+        own.extend(cluster.issue("shop").await);
+        cluster.back_up(backup).await;
+        let [with_id, _] = cluster.issue("shop").await;
+        own.push(with_id);
+        cluster.run("tenant delete shop").await;
+        cluster.create("shop", "later").await;
+        others.extend(cluster.issue("shop").await);
+        cluster.up.stop().await;
+        cluster = estate.adopt(backup).await;
+    }
+    own.extend(cluster.issue("shop").await);
+    for _ in 0..2 {
+        for token in &own {
+            cluster.assert_reads(token, "shop", "first").await;
+        }
+        for token in &others {
+            cluster.assert_refuses(token, "shop").await;
+        }
+        cluster.run("tenant delete shop").await;
+        cluster.run("tenant undelete shop").await;
+    }
+}
+
+#[tokio::test]
 async fn an_imported_tenant_keeps_its_tokens_when_it_is_restored_again() {
     let estate = Estate::new().await;
     let (ours, theirs) = tokio::join!(estate.start("ours"), estate.start("theirs"));

@@ -86,14 +86,15 @@ async fn a_damaged_or_missing_object_is_corrupt_until_it_is_mended() {
     let (mut shop, mut bank) = (rig.create("shop", 0).await, rig.create("bank", 0).await);
     let first = shop.save(20).await;
     let object = shop.tenant.layers().await.unwrap().remove(0).object;
-    let whole = rig.store().get(&object).await.unwrap().unwrap();
+    let key = rig.cluster.stored_key(&object);
+    let whole = rig.store().get(&key).await.unwrap().unwrap();
     shop.save(20).await;
     let (owner, pages) = (shop.owner().await, shop.author.pages());
 
     for harm in HARMS {
         match harm(whole.to_vec()) {
-            Some(bytes) => rig.store().put(&object, bytes).await.unwrap(),
-            None => assert!(rig.store().delete(&object).await.unwrap()),
+            Some(bytes) => rig.store().put(&key, bytes).await.unwrap(),
+            None => assert!(rig.store().delete(&key).await.unwrap()),
         }
         shop.tenant.evict().await.unwrap();
         let error = owner.read(first.lsn, &pages).await.map(drop).unwrap_err();
@@ -108,7 +109,7 @@ async fn a_damaged_or_missing_object_is_corrupt_until_it_is_mended() {
         bank.assert_exact().await;
     }
     assert_eq!(refusal(shop.tenant.compact().await), ErrorCode::Corrupt);
-    rig.store().put(&object, whole).await.unwrap();
+    rig.store().put(&key, whole).await.unwrap();
     shop.assert_exact().await;
 }
 

@@ -142,7 +142,7 @@ async fn reads_ingest_and_durability_go_on_while_the_controller_is_down() {
     shop.assert_exact().await;
 
     let oldest = shop.tenant.layers().await.unwrap().into_iter().min_by_key(|it| it.end_lsn);
-    let oldest = oldest.unwrap().object;
+    let oldest = rig.cluster.stored_key(&oldest.unwrap().object);
     shop.tenant.raise_horizon(shop.tip.lsn).await.unwrap();
     shop.tenant.compact().await.unwrap();
     eventually("deletion", async || rig.store().get(&oldest).await.unwrap().is_none()).await;

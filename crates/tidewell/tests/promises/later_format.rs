@@ -25,8 +25,11 @@ async fn make_later(rig: &Rig) -> (String, Vec<u8>) {
     later[4] += 1;
     later.extend(checksum(&later).to_le_bytes());
     later.extend(length);
-    let (tenant, number) = keys::parse_index(&key).unwrap();
-    rig.store().put(&keys::index(&tenant, number + 1), later).await.unwrap();
+    let (tenant, number) = keys::parse_index(keys::without_era(&key)).unwrap();
+    rig.store()
+        .put(&rig.cluster.stored_key(&keys::index(&tenant, number + 1)), later)
+        .await
+        .unwrap();
     head(rig).await
 }
 

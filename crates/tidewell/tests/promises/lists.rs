@@ -172,7 +172,7 @@ async fn a_sweep_fails_if_the_store_refuses_a_deletion() {
     let first = shop.state().await.generation;
     rig.restart(Node::Server(0)).await;
     let orphan = format!("objects/shop/{first}/{first}-99");
-    rig.store().put(&orphan, "orphan").await.unwrap();
+    rig.store().put(&rig.cluster.stored_key(&orphan), "orphan").await.unwrap();
     rig.store().set_faults(&Faults { locked_objects: true, ..Faults::default() }).await.unwrap();
     assert_fails(&rig, "tenant sweep shop --timeout 10s", &["refuses to delete", &orphan]).await;
     rig.store().set_faults(&Faults::default()).await.unwrap();

@@ -38,7 +38,8 @@ async fn a_name_that_is_used_again_starts_empty_and_the_old_objects_go() {
     let prefix = format!("objects/shop/{}/", line.route.incarnation);
     eventually("the purge", async || rig.store().list(&prefix).await.unwrap().is_empty()).await;
     for layer in layers {
-        eventually(&layer, async || rig.store().get(&layer.object).await.unwrap().is_none()).await;
+        let key = rig.cluster.stored_key(&layer.object);
+        eventually(&layer, async || rig.store().get(&key).await.unwrap().is_none()).await;
     }
     rig.wipe(Node::Server(0)).await;
     new.assert_exact().await;

@@ -25,7 +25,7 @@ async fn interrupt_creation(step: u64, has_tombstone: bool, loses_records: bool)
     if has_tombstone {
         rig.create("shop", 0).await;
         rig.client.delete_tenant(&name).await.unwrap();
-        head = keys::parse_index(&rig.head_key("shop").await).unwrap().1;
+        head = keys::parse_index(keys::without_era(&rig.head_key("shop").await)).unwrap().1;
     }
     let store = rig.store();
     let late = store.hold(Hold::before(Method::Put, keys::index(&name, head + step)).first(1));

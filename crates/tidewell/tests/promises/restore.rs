@@ -388,7 +388,7 @@ async fn a_source_that_is_wrong_or_incomplete_is_refused_before_the_tenant_is_st
     rig.store().delete(&layer).await.unwrap();
     assert_is_refused_unnoticed(&rig, &shop, VAULT, "missing").await;
     let scrubbed = run(&rig, &format!("scrub --store {VAULT}")).await.unwrap_err();
-    assert!(scrubbed.contains(&layer["vault/".len()..]), "{scrubbed}");
+    assert!(scrubbed.contains(keys::without_era(&layer["vault/".len()..])), "{scrubbed}");
 }
 
 #[tokio::test]

@@ -109,7 +109,7 @@ async fn a_deletion_or_restore_that_is_refused_loses_no_log() {
 
 /// Runs `change`, and kills the server once the change is in the bucket but not yet confirmed.
 async fn with_lost_confirmation<T>(rig: &Rig, change: impl Future<Output = T>) -> T {
-    let (name, head) = keys::parse_index(&rig.head_key("shop").await).unwrap();
+    let (name, head) = keys::parse_index(keys::without_era(&rig.head_key("shop").await)).unwrap();
     let commit = Hold::after(Method::Put, keys::index(&name, head + 2)).first(1);
     let hold = rig.store().hold(commit).await.unwrap();
     let crash = async {
@@ -152,7 +152,11 @@ async fn the_data_goes_when_the_grace_ends_although_the_retired_index_is_damaged
     let mut shop = rig.create("shop", 0).await;
     shop.save_layered().await;
     rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
-    let (name, tombstone) = keys::parse_index(&rig.head_key("shop").await).unwrap();
-    rig.store().put(&keys::index(&name, tombstone - 1), vec![7; 500]).await.unwrap();
+    let (name, tombstone) =
+        keys::parse_index(keys::without_era(&rig.head_key("shop").await)).unwrap();
+    rig.store()
+        .put(&rig.cluster.stored_key(&keys::index(&name, tombstone - 1)), vec![7; 500])
+        .await
+        .unwrap();
     await_purge(&rig).await;
 }

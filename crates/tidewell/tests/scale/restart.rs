@@ -137,10 +137,11 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     let everyone = || fleet.tenants.iter().chain(&writers);
     for_all(everyone(), async |tenant| tenant.sweep().await.unwrap()).await;
     let named = for_all(everyone(), async |tenant| tenant.layers().await.unwrap()).await;
-    let named: BTreeSet<_> = named.into_iter().flatten().map(|layer| layer.object).collect();
+    let named: BTreeSet<_> =
+        named.into_iter().flatten().map(|it| rig.cluster.stored_key(&it.object)).collect();
     let stored = rig.store.list("objects/").await.unwrap().into_iter().map(|object| object.key);
     let own_objects = named.iter().filter(|key| key.starts_with("objects/")).cloned();
-    assert!(stored.filter(|key| !key.ends_with(".chunk")).eq(own_objects));
+    assert!(stored.filter(|key| !key.contains(".chunk")).eq(own_objects));
     let changes = rig.store.read_feed(0).await.unwrap().changes;
     let is_layer = |key: &str| key.starts_with("objects/") || named.contains(key);
     let deleted = changes.iter().filter(|it| it.kind == ChangeKind::Delete && is_layer(&it.key));
@@ -157,7 +158,8 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
         let (layers, requests) = (writer.layers().await.unwrap(), rig.layer_requests().await);
         assert_eq!(layers.len(), 2);
         for layer in layers {
-            assert!(requests.iter().any(|it| it.key == layer.object), "{layer:?} was not fetched");
+            let key = rig.cluster.stored_key(&layer.object);
+            assert!(requests.iter().any(|it| it.key == key), "{layer:?} was not fetched");
         }
     }
 }

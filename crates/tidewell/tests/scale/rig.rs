@@ -105,7 +105,7 @@ impl Rig {
         };
         log.retain(|it| it.method == Method::Get);
         log.retain(|it| it.key.starts_with(OBJECTS) || is_inline_layer(it));
-        log.retain(|it| !it.key.ends_with(CHUNK_SUFFIX) && it.key != "objects/.probe");
+        log.retain(|it| !it.key.contains(CHUNK_SUFFIX) && it.key != "objects/.probe");
         log
     }
 }

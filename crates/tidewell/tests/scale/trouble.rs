@@ -93,7 +93,7 @@ async fn a_client_hears_corrupt_only_for_the_page_whose_block_is_damaged_in_the_
     let rig = Rig::launch().await;
     let tenant = rig.create("shop", None).await;
     Pattern::DENSE.save(&tenant, 0..300).await;
-    let key = tenant.layers().await.unwrap().remove(0).object;
+    let key = rig.cluster.stored_key(&tenant.layers().await.unwrap().remove(0).object);
     let mut object = rig.store.get(&key).await.unwrap().unwrap().to_vec();
     object[5 * 8192 + 4000] ^= 1;
     rig.store.put(&key, object).await.unwrap();

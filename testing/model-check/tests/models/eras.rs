@@ -16,7 +16,12 @@ fn no_backup_changes_the_bucket_over_which_it_is_copied() {
 
 #[test]
 fn every_flaw_is_caught() {
-    for flaw in [Flaw::KeysHaveNoId, Flaw::CopyKeepsTheEra, Flaw::ErasAreLostWithTheLabel] {
+    for flaw in [
+        Flaw::KeysHaveNoId,
+        Flaw::CopyKeepsTheEra,
+        Flaw::InitBeginsNoEra,
+        Flaw::ErasAreLostWithTheLabel,
+    ] {
         let path = check(Some(flaw)).discovery("safe");
         let path = path.unwrap_or_else(|| panic!("{flaw:?} is not caught"));
         println!("{flaw:?}: {:?}", path.into_actions());

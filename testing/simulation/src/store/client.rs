@@ -112,10 +112,23 @@ async fn hang_if_stuck(key: &str) {
     }
 }
 
+/// The contents go by plain keys. A server must name each with the id of the cluster's era.
+fn plain(stored: &str) -> String {
+    let plain = keys::without_era(stored);
+    let is_own = with(|store| store.eras.stored_key(plain) == stored);
+    demand!(is_own, "Bucket", "{stored} is no key of this cluster");
+    plain.to_owned()
+}
+
+fn plain_upload(upload: &UnfinishedUpload) -> UnfinishedUpload {
+    UnfinishedUpload { key: plain(&upload.key), id: upload.id.clone() }
+}
+
 #[async_trait]
 impl Bucket for Client {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
-        let (is_archived, key) = (with(|store| store.archived.contains(key)), key.to_owned());
+        let (is_archived, key) =
+            (with(|store| store.archived.contains(keys::without_era(key))), plain(key));
         let read = move |contents: &mut Contents, _: &Life| {
             if is_archived {
                 count("fault: store: an archived layer refused");
@@ -139,7 +152,7 @@ impl Bucket for Client {
         if key != "probe" {
             count("reached: the store was asked for the checksum of a suspect object");
         }
-        let key = key.to_owned();
+        let key = plain(key);
         let Object { version, body, .. } =
             self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
         let checksum = Some(crc_fast::crc32_iscsi(&body));
@@ -152,7 +165,7 @@ impl Bucket for Client {
         payload: Payload,
         condition: Condition,
     ) -> Result<Version, Failure> {
-        let (key, body) = (key.to_owned(), self.transmit(&payload));
+        let (key, body) = (plain(key), self.transmit(&payload));
         let kind = if key.starts_with(keys::INDEXES) { Kind::WriteIndex } else { Kind::Write };
         hang_if_stuck(&key).await;
         let is_ignored = with(|store| store.ignores_conditions);
@@ -180,7 +193,7 @@ impl Bucket for Client {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
-        let keys = keys.to_vec();
+        let keys = Vec::from_iter(keys.iter().map(|key| plain(key)));
         let delete = move |contents: &mut Contents, by: &Life| {
             contents.delete(by, &keys);
             Ok(())
@@ -198,8 +211,12 @@ impl Bucket for Client {
         // A token is a number that makes it new, and the last key so far.
         let resume = token.and_then(|token| token.split_once(' '));
         let pages = resume.map_or(0, |(pages, _)| pages.parse().unwrap_or(0)) + 1;
-        let after = resume.map(|(_, key)| key).or(after).unwrap_or_default().to_owned();
-        let prefix = prefix.to_owned();
+        let after = resume
+            .map(|(_, key)| key)
+            .or(after.map(keys::without_era))
+            .unwrap_or_default()
+            .to_owned();
+        let (prefix, eras) = (prefix.to_owned(), with(|store| store.eras.clone()));
         let most = self.page_size(0).min(most_keys.unwrap_or(PAGE));
         let is_atomic = !dice::chance(weather_of(self.life.host).non_atomic_listings);
         let sent_at = (!is_atomic).then(world::now);
@@ -207,13 +224,14 @@ impl Bucket for Client {
             let (page, more) = contents.list(&prefix, &after, most, sent_at);
             let last = page.last().map_or(&after, |object| &object.key);
             let token = more.then(|| format!("{pages} {last}"));
-            Ok((page, token))
+            let stored = |it: Listed| Listed { key: eras.stored_key(&it.key).into(), ..it };
+            Ok((page.into_iter().map(stored).collect(), token))
         })
         .await
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
-        let key = key.to_owned();
+        let key = plain(key);
         self.ask(Kind::Write, 0, |contents, _| Ok(contents.begin_upload(key))).await
     }
 
@@ -223,7 +241,7 @@ impl Bucket for Client {
         part: usize,
         payload: Payload,
     ) -> Result<StoredPart, Failure> {
-        let (upload, body) = (upload.clone(), self.transmit(&payload));
+        let (upload, body) = (plain_upload(upload), self.transmit(&payload));
         hang_if_stuck(&upload.key).await;
         self.ask(Kind::Write, body.len(), move |contents, _| {
             verify(&body, payload.checksum)?;
@@ -240,7 +258,7 @@ impl Bucket for Client {
         checksum: u32,
         condition: Condition,
     ) -> Result<(), Failure> {
-        let (upload, parts) = (upload.clone(), parts.to_vec());
+        let (upload, parts) = (plain_upload(upload), parts.to_vec());
         self.ask(Kind::Write, 0, move |contents, by| {
             contents.complete_upload(by, upload, &parts, checksum, &condition)
         })
@@ -248,7 +266,7 @@ impl Bucket for Client {
     }
 
     async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {
-        let upload = upload.clone();
+        let upload = plain_upload(upload);
         let abort = move |contents: &mut Contents, _: &Life| {
             contents.uploads.remove(&upload).map(drop).ok_or(Failure::Missing)
         };
@@ -261,10 +279,15 @@ impl Bucket for Client {
         after: Option<&UnfinishedUpload>,
     ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
         let (prefix, after, most) = (prefix.to_owned(), after.cloned(), self.page_size(1));
+        let eras = with(|store| store.eras.clone());
         self.ask(Kind::Read, 0, move |contents, _| {
             let (page, more) = contents.list_uploads(&prefix, after, most);
             let next = page.last().filter(|_| more).cloned();
-            Ok((page, next))
+            let stored = |it: UnfinishedUpload| UnfinishedUpload {
+                key: eras.stored_key(&it.key).into(),
+                ..it
+            };
+            Ok((page.into_iter().map(stored).collect(), next))
         })
         .await
     }

@@ -238,6 +238,7 @@ impl Contents {
         let sequence = key.split('/').nth(1).and_then(|name| self.sequences.get(name));
         key.starts_with(keys::NAMES)
             || key.starts_with("label/")
+            || key.starts_with("eras/")
             || sequence.is_some_and(|sequence| sequence.needs(key))
             || self.sequences.values().any(|borrower| borrower.names(key))
     }

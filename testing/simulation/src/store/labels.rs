@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use tidewell_index::init_label;
 use tidewell_index::testing::TestBucket;
+use tidewell_index::{Label, init_label};
 use tidewell_store::Bucket;
 use tidewell_types::ClusterId;
 use tokio::runtime::Builder;
@@ -25,17 +25,18 @@ pub enum WrongBucket {
 /// Labels the simulated bucket before the run begins, as `tidewell init` would.
 pub fn init_bucket() -> ClusterId {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
-    let (bucket, id) = runtime.expect("it needs no system call").block_on(labelled_bucket());
+    let (bucket, label) = runtime.expect("it needs no system call").block_on(labelled_bucket());
     let objects =
         bucket.keys().into_iter().filter_map(|key| Some((key.clone(), bucket.object(&key)?)));
     store::with(|store| store.contents.restore(objects.collect()));
-    id
+    store::with(|store| store.eras = label.eras);
+    label.id
 }
 
-async fn labelled_bucket() -> (Arc<TestBucket>, ClusterId) {
+async fn labelled_bucket() -> (Arc<TestBucket>, Label) {
     let bucket = TestBucket::new(dice::number(..));
     let (label, _) = init_label(&bucket.store(), STORE, None).await.expect("the bucket is empty");
-    (bucket, label.id)
+    (bucket, label)
 }
 
 impl WrongBucket {

@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
-use tidewell_store::Failure;
+use tidewell_store::{Eras, Failure};
 
 pub use self::client::bucket_of;
 pub use self::contents::Backup;
@@ -32,6 +32,8 @@ thread_local!(static STORE: RefCell<Store> = RefCell::default());
 #[derive(Default)]
 pub struct Store {
     pub contents: Contents,
+    /// Those of the label, which give the ending of each key.
+    eras: Eras,
     /// What it is like for a server that has no weather of its own.
     pub climate: Weather,
     pub weather: BTreeMap<Host, Weather>,

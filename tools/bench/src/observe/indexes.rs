@@ -145,7 +145,7 @@ struct Tenant {
 
 impl Bucket {
     fn apply(&mut self, change: &Change) -> Result<(), Malformed> {
-        let key = &change.key;
+        let key = keys::without_era(&change.key);
         let body = change.body.as_deref();
         if change.kind != ChangeKind::Put {
             self.remove_object(key);
@@ -157,9 +157,9 @@ impl Bucket {
             self.note_top_deltas(&tenant, number, root.top_deltas, &root.chunks);
         } else {
             let layers = body.map(summarize_chunk).transpose()?;
-            self.objects.insert(key.clone(), layers.unwrap_or_default());
+            self.objects.insert(key.to_owned(), layers.unwrap_or_default());
             if let Some(chunk) = body {
-                self.chunk_deltas.insert(key.clone(), TopDeltas::of_chunk(chunk)?);
+                self.chunk_deltas.insert(key.to_owned(), TopDeltas::of_chunk(chunk)?);
             }
         }
         Ok(())

@@ -64,7 +64,8 @@ impl Feed {
         self.record(|unread| {
             let Meta { key, size, .. } = &*object.meta;
             let FeedFilter { body_prefixes, body_suffixes, body_tail_bytes } = &unread.filter;
-            let has_suffix = body_suffixes.iter().any(|suffix| key.ends_with(suffix));
+            let stem = key.rsplit_once('.').map_or("", |(stem, _)| stem);
+            let has_suffix = body_suffixes.iter().any(|it| key.ends_with(it) || stem.ends_with(it));
             let wanted = has_suffix || body_prefixes.iter().any(|prefix| key.starts_with(prefix));
             let tail_bytes = body_tail_bytes.filter(|_| !has_suffix);
             let start = tail_bytes.map_or(0, |tail| size.saturating_sub(tail));

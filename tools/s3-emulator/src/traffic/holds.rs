@@ -123,5 +123,6 @@ impl Holds {
 
 /// See [`Hold::key_prefix`].
 fn is_under(key: &str, prefix: &str) -> bool {
-    key.strip_prefix(prefix).is_some_and(|rest| !rest.starts_with('.'))
+    let is_folder = prefix.is_empty() || prefix.ends_with('/');
+    key.strip_prefix(prefix).is_some_and(|rest| !(is_folder && rest.starts_with('.')))
 }

@@ -18,10 +18,10 @@ use tidewell_layer::Layer;
 use tidewell_store::{Found, NUMBERS_PER_GENERATION, Store, Tries};
 use tidewell_types::{Generation, Incarnation, IndexState, Malformed, Nonce, TenantName};
 
-use super::BackupError;
 use super::carry_over::carry_heads_over;
 use super::manifest::{Entry, Manifest};
-use super::provenance::{check_copied_heads, find_servers_head, has_been_served};
+use super::provenance::{check_copied_heads, find_servers_head, has_been_served, has_used_own_era};
+use super::{BackupError, checked_unix_ms};
 use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
 use crate::index::{Borrower, Header, Root};
@@ -80,7 +80,7 @@ pub async fn adopt_with(
         Err(error) => return Err(error.clone().into()),
     };
     let is_backup = may_be_backup
-        && store.eras().last_cluster().is_none()
+        && !has_used_own_era(store, url).await?
         && !has_been_served(store, url).await?
         && find_servers_head(store, url, succession.former.as_ref().ok()).await?.is_none();
     let (next, names) = if is_backup {
@@ -132,9 +132,11 @@ async fn apply_manifest(
 
     let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
     let next = succession.next_era(former, survey.highest, now_ms);
+    let adopted_unix_ms = checked_unix_ms(store);
     let create = |tenant| {
+        let gap = [manifest.copied_unix_ms(tenant), adopted_unix_ms];
         let borrowers = survey.borrowers.get(tenant).cloned().unwrap_or_default();
-        adoption.create_index(&next, tenant, manifest.entries.get(tenant), borrowers)
+        adoption.create_index(&next, tenant, manifest.entries.get(tenant), borrowers, gap)
     };
     let creations = stream::iter(Vec::from_iter(names.iter().map(create)));
     creations.buffer_unordered(NAMES_IN_FLIGHT).try_collect::<()>().await?;
@@ -255,12 +257,14 @@ impl<'a> Adoption<'a> {
         }
     }
 
+    /// `gap` runs from the tenant's copy to the adoption. The name may have had another tenant in it.
     async fn create_index(
         self,
         next: &Store,
         tenant: &TenantName,
         entry: Option<&Entry>,
         borrowers: Vec<Borrower>,
+        gap: [u64; 2],
     ) -> Result<(), BackupError> {
         let (store, generation) = (self.store, next.first_generation());
         let Root { header: copied, chunks, top } = self.read_copy(tenant, entry).await?;
@@ -279,6 +283,8 @@ impl<'a> Adoption<'a> {
         if header.state == IndexState::Tombstone {
             // The former cluster may have had a tenant of this name until now.
             header.succession.deleted_unix_ms = next.restored_unix_ms();
+        } else {
+            header.succession.gaps = header.succession.gaps.with([gap]);
         }
         let write_key = |borrower| write_borrower_key(store, borrower);
         stream::iter(&borrowers).for_each_concurrent(NAMES_IN_FLIGHT, write_key).await;

@@ -24,7 +24,7 @@ use crate::stored::Indexes;
 const COPY_SELECTOR: &str = "#index:";
 const FORMAT: u64 = 1;
 /// The format of a backup that has ids in its keys.
-const ADOPTED_FORMAT: u64 = 2;
+const ERA_FORMAT: u64 = 2;
 /// Enough for over a million tenants.
 const MOST_BYTES: u64 = 256 << 20;
 
@@ -33,6 +33,8 @@ pub(crate) struct Manifest {
     /// Rises with each manifest in the prefix.
     pub(crate) number: u64,
     pub(crate) started_unix_ms: u64,
+    /// The names that this run could not copy, each with the start of the last run that did.
+    pub(crate) stale: BTreeMap<TenantName, u64>,
     /// The cluster that was copied. Earlier versions did not record it.
     pub(crate) cluster: Option<ClusterId>,
     /// The series in the label on which the run began. Earlier versions did not record it.
@@ -133,6 +135,11 @@ impl Entry {
 }
 
 impl Manifest {
+    /// The last time at which the name is known to have had the tenant of its entry.
+    pub(super) fn copied_unix_ms(&self, tenant: &TenantName) -> u64 {
+        self.stale.get(tenant).copied().unwrap_or(self.started_unix_ms)
+    }
+
     /// Every copy that can be restored, oldest first for each name.
     pub(crate) fn copies(&self) -> impl Iterator<Item = (&TenantName, &Entry)> {
         self.replaced.iter().map(|(name, entry)| (name, entry)).chain(&self.entries)
@@ -204,8 +211,9 @@ impl Manifest {
     }
 
     fn encode(&self) -> Bytes {
-        let Manifest { number, started_unix_ms, cluster, series, entries, replaced, eras } = self;
-        let format = if eras.last_cluster().is_some() { ADOPTED_FORMAT } else { FORMAT };
+        let Manifest { number, started_unix_ms, stale, cluster, series, entries, replaced, eras } =
+            self;
+        let format = if eras.last_cluster().is_some() { ERA_FORMAT } else { FORMAT };
         let mut text = format!("format {format}\nnumber {number}\nstarted {started_unix_ms}\n");
         text.extend(cluster.map(|cluster| format!("cluster {cluster}\n")));
         text.extend(series.map(|series| format!("series {series}\n")));
@@ -219,6 +227,7 @@ impl Manifest {
                 "{field} {name} {durable} {generation} {nonce} {attach_number} {number}\n"
             );
         }
+        text.extend(stale.iter().map(|(name, unix_ms)| format!("stale {name} {unix_ms}\n")));
         Fields::seal(&text)
     }
 }
@@ -227,7 +236,7 @@ fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
     let fields = Fields::verify(body)?;
     let figure = |name| fields.values(name).next().and_then(|value| value.parse::<u64>().ok());
     let invalid = Malformed("one of its lines is missing or not valid");
-    if figure("format").ok_or(invalid)? > ADOPTED_FORMAT {
+    if figure("format").ok_or(invalid)? > ERA_FORMAT {
         return Err(Malformed::LATER_FORMAT);
     }
     if figure("number") != Some(number) {
@@ -238,8 +247,13 @@ fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
     let replaced = fields.values("replaced").map(|line| decode_entry(line, true));
     let cluster = fields.values("cluster").next().map(str::parse).transpose();
     let series = fields.values("series").next().map(str::parse).transpose();
+    let stale = fields.values("stale").map(|line| {
+        let (name, unix_ms) = line.split_once(' ')?;
+        Some((name.parse().ok()?, unix_ms.parse().ok()?))
+    });
     Ok(Manifest {
         number,
+        stale: stale.collect::<Option<_>>().ok_or(invalid)?,
         series: series.map_err(|_| invalid)?,
         eras: decode_eras(&fields)?,
         cluster: cluster.map_err(|_| invalid)?,

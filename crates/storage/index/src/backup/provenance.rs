@@ -21,6 +21,23 @@ use crate::name_key::{list_names, list_names_by_any_key};
 use crate::restore::check_objects;
 use crate::stored::Indexes;
 
+/// Whether the bucket's record of eras shows that it is a cluster's, whichever backup has been copied
+/// into it: it has been adopted, or has a head in an era that is not the backup's.
+pub(crate) async fn has_used_own_era(store: &Store, url: &str) -> Result<bool, ReadError> {
+    let Some(own) = store.eras().last_cluster() else { return Ok(false) };
+    if store.first_generation() > Generation(0) {
+        return Ok(true);
+    }
+    if read_manifest(store, url).await?.eras.last_cluster() == Some(own) {
+        return Ok(false);
+    }
+    let has_head = |tenant: TenantName| async move {
+        Ok(Indexes { store, tenant: &tenant, tries: Tries::Many }.list_head().await?.is_some())
+    };
+    let checks = stream::iter(list_names_by_any_key(store).await?).map(has_head);
+    checks.buffered(NAMES_IN_FLIGHT).try_any(std::future::ready).await
+}
+
 /// Whether a name key shows that a server has written to the bucket, whose manifests are then out of
 /// date. An adoption writes such a key only for a name whose head is its own.
 pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, ReadError> {
@@ -100,6 +117,11 @@ pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), B
     // The versions that did not name the cluster in a manifest had no eras either.
     let is_of_another_era = manifest.eras.last_cluster() != store.eras().last_cluster()
         || manifest.cluster.is_none() && !store.eras().0.is_empty();
+    // Such a backup has none of this cluster's heads, so its numbers say nothing.
+    let is_unrelated = store
+        .eras()
+        .last_cluster()
+        .is_some_and(|own| manifest.eras.0.iter().all(|era| era.cluster != Some(own)));
     let mixed = |tenant| BackupError::Mixed { url: url.to_owned(), tenant };
     let check = |tenant: TenantName| async move {
         let name = Name::new(store, &tenant, manifest);
@@ -118,7 +140,7 @@ pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), B
         {
             return Err(mixed(tenant));
         }
-        Ok((root.header.number > name.copied_number(), is_copied.then_some(tenant)))
+        Ok((is_unrelated || root.header.number > name.copied_number(), is_copied.then_some(tenant)))
     };
     let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
     let heads: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;

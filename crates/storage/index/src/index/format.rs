@@ -39,6 +39,7 @@ const HAS_SUCCESSION: u64 = 64;
 /// Only an index without an id has this.
 const HAS_ORIGIN: u64 = 128;
 const HAS_ID: u64 = 256;
+const HAS_GAPS: u64 = 512;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -138,7 +139,7 @@ pub(crate) fn decode_chunk(body: &[u8]) -> Result<(Vec<Stratum>, u32), Malformed
 }
 
 fn put_header(out: &mut Vec<u8>, header: &Header) {
-    let Succession { id, tokens_from_unix_ms, deleted_unix_ms } = header.succession;
+    let Succession { id, tokens_from_unix_ms, deleted_unix_ms, gaps } = header.succession;
     let has_succession = (tokens_from_unix_ms, deleted_unix_ms) != (0, 0);
     let flags = [
         (IS_RELEASED, header.is_released),
@@ -149,6 +150,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (HAS_LIMITS, !header.settings.limits.is_unlimited()),
         (HAS_SUCCESSION, has_succession),
         (HAS_ID, true),
+        (HAS_GAPS, !gaps.is_empty()),
     ];
     put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -191,11 +193,15 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         put_numbers(out, [tokens_from_unix_ms, deleted_unix_ms]);
     }
     out.extend_from_slice(&id.0.to_le_bytes());
+    if !gaps.is_empty() {
+        put_varint(out, gaps.iter().count() as u64);
+        gaps.iter().for_each(|gap| put_numbers(out, gap));
+    }
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.varint()?;
-    if flags >= 2 * HAS_ID {
+    if flags >= 2 * HAS_GAPS {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
@@ -252,6 +258,12 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         0 => header.derived_id(origin.unwrap_or(header.namespace.created)),
         _ => TenantId(fields.u64()?),
     };
+    if flags & HAS_GAPS != 0 {
+        for _ in 0..fields.varint()? {
+            let gap = [fields.varint()?, fields.varint()?];
+            header.succession.gaps = header.succession.gaps.with([gap]);
+        }
+    }
     Ok(header)
 }
 

@@ -1,8 +1,8 @@
 //! Tells the tenants of a name apart, so that a token reaches only its own.
 //!
-//! A tenant's id goes wherever its index goes. The two times serve only tokens that name no id.
+//! A tenant's id goes wherever its index goes. The times serve only tokens that name no id.
 
-use tidewell_types::{Generation, IndexState, TenantId, TokenRule};
+use tidewell_types::{Generation, HistoryGaps, IndexState, TenantId, TokenRule};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::header::Header;
@@ -16,6 +16,8 @@ pub struct Succession {
     pub tokens_from_unix_ms: u64,
     /// When the last tenant was deleted, or 0 while the name has a tenant.
     pub deleted_unix_ms: u64,
+    /// Tokens that were issued within these may be for a tenant that only a former cluster knew.
+    pub gaps: HistoryGaps,
 }
 
 impl Succession {
@@ -50,15 +52,17 @@ impl Succession {
                 let id = if is_restored { source.succession.id } else { previous.nonce().into() };
                 let deleted_unix_ms = previous.succession.deleted_unix_ms;
                 // A damaged index may have lost both times.
-                let known = previous.succession_with(source).tokens_from_unix_ms;
+                let known = previous.succession_with(source);
                 // An earlier version's tombstone, or an adoption's, does not say when its tenant went.
                 let had_tenant =
                     previous.state == IndexState::Tombstone && previous.incarnation.0 > 0;
                 let deleted_unix_ms =
                     if had_tenant && deleted_unix_ms == 0 { now_ms } else { deleted_unix_ms };
                 // A clock that was ahead at the deletion must not lock the new tenant's users out.
-                let tokens_from_unix_ms = known.max(deleted_unix_ms).min(now_ms);
-                Succession { id, tokens_from_unix_ms, deleted_unix_ms: 0 }
+                let tokens_from_unix_ms =
+                    known.tokens_from_unix_ms.max(deleted_unix_ms).min(now_ms);
+                let gaps = if is_restored { known.gaps } else { HistoryGaps::default() };
+                Succession { id, tokens_from_unix_ms, deleted_unix_ms: 0, gaps }
             }
         }
     }
@@ -67,7 +71,8 @@ impl Succession {
 impl Header {
     /// Which tokens are for its tenant.
     pub fn token_rule(&self) -> TokenRule {
-        TokenRule { id: self.succession.id, from_unix_ms: self.succession.tokens_from_unix_ms }
+        let Succession { id, tokens_from_unix_ms: from_unix_ms, gaps, .. } = self.succession;
+        TokenRule { id, from_unix_ms, gaps }
     }
 
     /// The id of a tenant whose index was stored without one, and that was first created in `origin`.
@@ -86,7 +91,8 @@ impl Header {
             || self.namespace == earlier.namespace && self.ancestry.contains(&earlier.attachment())
     }
 
-    /// The id of `other` and the later of each of their times, if that is an index of the same name.
+    /// The id of `other`, the later of each of their times and the gaps of both, if that is an index
+    /// of the same name.
     pub(super) fn succession_with(&self, other: &Header) -> Succession {
         let (own, theirs) = (self.succession, other.succession);
         if self.tenant() != other.tenant() {
@@ -96,6 +102,7 @@ impl Header {
             id: theirs.id,
             tokens_from_unix_ms: own.tokens_from_unix_ms.max(theirs.tokens_from_unix_ms),
             deleted_unix_ms: own.deleted_unix_ms.max(theirs.deleted_unix_ms),
+            gaps: own.gaps.with(theirs.gaps.iter()),
         }
     }
 }

@@ -81,6 +81,10 @@ impl<'a> Succession<'a> {
         let first =
             Generation(highest.0.saturating_add(UNSEEN_GENERATIONS)).max(self.generation_floor);
         let mut eras = former.eras();
+        // A backup may lie in a prefix that `init` has labelled, where the first record is taken.
+        if eras.0.len() < self.store.eras().0.len() {
+            eras.0.push(Era { first: Generation(0), cluster: None, restored_unix_ms: 0 });
+        }
         eras.0.push(Era { first, cluster: Some(self.id), restored_unix_ms });
         former.with_eras(eras)
     }

@@ -1,7 +1,8 @@
 //! The record of a bucket's eras, which outlasts its label.
 //!
-//! Creating the record is what makes an adoption's era the bucket's. Its number is that of its eras,
-//! so of two adoptions that follow the same era, one at most succeeds. No backup has such a key.
+//! `init` writes it after the label. Creating the record is what makes an adoption's era the bucket's.
+//! Its number is that of its eras, so of two adoptions that follow the same era, one at most succeeds.
+//! No backup has such a key.
 
 use tidewell_store::{Era, Eras, Found, Operation, Store};
 use tidewell_types::Malformed;

@@ -11,7 +11,7 @@ const FORMAT: u64 = 2;
 /// The format of a cluster that version 0.2.0 restored, whose names do not begin at index 1.
 const RESTORED_FORMAT: u64 = 3;
 /// The format of a bucket that has ids in its keys, or in which an adoption is writing such keys.
-const ADOPTED_FORMAT: u64 = 4;
+const ERA_FORMAT: u64 = 4;
 
 pub(super) fn encode(label: &Label, number: u64) -> Bytes {
     let Label {
@@ -27,7 +27,7 @@ pub(super) fn encode(label: &Label, number: u64) -> Bytes {
         eras,
     } = label;
     let format = match eras.0.last() {
-        _ if claim.is_some() || eras.last_cluster().is_some() => ADOPTED_FORMAT,
+        _ if claim.is_some() || eras.last_cluster().is_some() => ERA_FORMAT,
         Some(_) => RESTORED_FORMAT,
         None => FORMAT,
     };
@@ -48,8 +48,8 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
     let fields = Fields::verify(body)?;
     let required = |name| fields.values(name).next().ok_or(Malformed("a line is missing"));
     match required("format")?.parse::<u64>() {
-        Ok(FORMAT..=ADOPTED_FORMAT) => {}
-        Ok(format) if format > ADOPTED_FORMAT => return Err(Malformed::LATER_FORMAT),
+        Ok(FORMAT..=ERA_FORMAT) => {}
+        Ok(format) if format > ERA_FORMAT => return Err(Malformed::LATER_FORMAT),
         _ => return Err(Malformed("its format is not valid")),
     }
     if required("number")?.parse() != Ok(number) {

@@ -21,12 +21,13 @@ use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::index::{RootSummary, summarize_root};
 use crate::keys;
-use crate::label::{ERAS, Fields, decode_eras};
 
 /// The store's clock when a bucket is made.
 const START_SECONDS: u64 = 1_800_000_000;
 
 /// A bucket in memory, as one process sees it. Objects and the clock are shared by all views.
+///
+/// A method that is given the key of an object also takes it without the id of its era.
 pub struct TestBucket {
     shared: Arc<Shared>,
     view: Mutex<View>,
@@ -80,17 +81,8 @@ impl TestBucket {
 
     /// A store over this view, with [`TestBucket::options`] and the eras that the bucket now records.
     pub fn store(self: &Arc<Self>) -> Store {
-        let newest = self
-            .shared
-            .contents
-            .lock()
-            .objects
-            .range(ERAS.to_owned()..)
-            .next()
-            .map(|it| it.0.clone());
-        let record = newest.filter(|key| key.starts_with(ERAS)).and_then(|key| self.object(&key));
-        let eras = record.and_then(|body| decode_eras(&Fields::verify(&body).ok()?).ok());
-        Store::new(self.clone(), self.options()).with_eras(eras.unwrap_or_default())
+        let eras = self.shared.contents.lock().eras();
+        Store::new(self.clone(), self.options()).with_eras(eras)
     }
 
     /// Changes this view's faults.
@@ -163,7 +155,8 @@ impl TestBucket {
 
     /// The numbers of a name's indexes, lowest first.
     pub fn index_numbers(&self, tenant: &TenantName) -> Vec<u64> {
-        let indexes = self.keys().into_iter().rev().filter_map(|key| keys::parse_index(&key));
+        let contents = self.shared.contents.lock();
+        let indexes = contents.objects.keys().rev().filter_map(|key| contents.own_index(key));
         indexes.filter(|(name, _)| name == tenant).map(|(_, number)| number).collect()
     }
 
@@ -179,26 +172,30 @@ impl TestBucket {
 
     /// An object, without a request.
     pub fn object(&self, key: &str) -> Option<Bytes> {
-        self.shared.contents.lock().objects.get(key).map(|(_, body)| body.clone())
+        let key = self.stored_key(key);
+        self.shared.contents.lock().objects.get(&key).map(|(_, body)| body.clone())
     }
 
     /// An object with its version, for [`TestBucket::restore`].
     pub fn version(&self, key: &str) -> (Version, Bytes) {
-        self.shared.contents.lock().objects[key].clone()
+        let key = self.stored_key(key);
+        self.shared.contents.lock().objects[&key].clone()
     }
 
-    /// Puts an object back under the version that it had, as in S3, where equal bytes have equal ETags.
+    /// Puts an object back under exactly this key, with the version that it had, as in S3, where equal bytes have equal ETags.
     pub fn restore(&self, key: &str, version: (Version, Bytes)) {
         self.shared.contents.lock().objects.insert(key.into(), version);
     }
 
     /// Writes an object behind everybody's back.
     pub fn plant(&self, key: &str, body: impl Into<Bytes>) {
-        let _ = self.shared.contents.lock().put(key.to_owned(), body.into(), &Condition::None);
+        let key = self.stored_key(key);
+        let _ = self.shared.contents.lock().put(key, body.into(), &Condition::None);
     }
 
     /// Flips the first bit of a sound object, which keeps its version and its reported checksum.
     pub fn rot(&self, key: &str) {
+        let key = &self.stored_key(key);
         let (version, body) = self.version(key);
         let mut contents = self.shared.contents.lock();
         contents.rotten.insert(key.into(), (version.clone(), tidewell_layer::checksum(&body)));
@@ -207,13 +204,14 @@ impl TestBucket {
 
     /// Renews an object's `Last-Modified`, as copying it back from a backup does.
     pub fn touch(&self, key: &str) {
-        let now = self.seconds();
-        self.shared.contents.lock().modified.insert(key.to_owned(), now);
+        let (key, now) = (self.stored_key(key), self.seconds());
+        self.shared.contents.lock().modified.insert(key, now);
     }
 
     /// Loses an object behind everybody's back.
     pub fn lose(&self, key: &str) {
-        self.shared.contents.lock().objects.remove(key);
+        let key = self.stored_key(key);
+        self.shared.contents.lock().objects.remove(&key);
     }
 
     /// From now on, refuses to delete these keys and no others.
@@ -253,6 +251,10 @@ impl TestBucket {
         let objects = contents.objects.keys().filter(|key| key.starts_with(keys::OBJECTS));
         let orphans = objects.filter(|key| !reached.contains(*key));
         orphans.chain(contents.uploads.keys().map(|upload| &upload.key)).cloned().collect()
+    }
+
+    fn stored_key(&self, key: &str) -> String {
+        self.shared.contents.lock().stored_key(key)
     }
 
     fn happens(&self, chance: f64) -> bool {

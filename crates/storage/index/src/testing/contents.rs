@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewell_store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
+use tidewell_store::{Condition, Eras, Failure, Listed, StoredPart, UnfinishedUpload, Version};
+use tidewell_types::TenantName;
 
 use crate::index::{NamedObject, Retired, summarize_chunk, summarize_root};
 use crate::keys;
+use crate::label::{ERAS, Fields, decode_eras};
 
 /// Small, so that tests reach a second page.
 const PAGE: usize = 100;
@@ -111,6 +113,29 @@ impl Contents {
         self.put(upload.key, body.into(), condition).map(drop)
     }
 
+    /// The eras in the newest record, or in the newest manifest of a backup.
+    pub(super) fn eras(&self) -> Eras {
+        let first_under = |prefix: &str| {
+            let first = self.objects.range(prefix.to_owned()..).next();
+            first.filter(|(key, _)| key.starts_with(prefix)).map(|(_, (_, body))| body)
+        };
+        let manifest =
+            || first_under(keys::MANIFESTS).filter(|_| first_under(keys::NAMES).is_none());
+        let text = first_under(ERAS).or_else(manifest);
+        text.and_then(|body| decode_eras(&Fields::verify(body).ok()?).ok()).unwrap_or_default()
+    }
+
+    /// `key` itself if there is such an object, and else with the ending of its era.
+    pub(super) fn stored_key(&self, key: &str) -> String {
+        if self.objects.contains_key(key) { key.into() } else { self.eras().stored_key(key).into() }
+    }
+
+    /// The name and the number of an index, unless its key is another cluster's.
+    pub(super) fn own_index(&self, stored: &str) -> Option<(TenantName, u64)> {
+        let plain = keys::without_era(stored);
+        keys::parse_index(plain).filter(|_| self.eras().stored_key(plain) == stored)
+    }
+
     /// Every object that a readable head reaches, directly or through a retired index.
     pub(super) fn reached(&self) -> Vec<NamedObject> {
         let mut reached = Vec::new();
@@ -118,7 +143,7 @@ impl Contents {
         while let Some((key, _)) =
             self.objects.range(from..).next().filter(|(key, _)| key.starts_with(keys::INDEXES))
         {
-            let Some((tenant, _)) = keys::parse_index(key) else {
+            let Some((tenant, _)) = self.own_index(key) else {
                 from = format!("{key}\0");
                 continue;
             };
@@ -135,15 +160,16 @@ impl Contents {
             }
             from = keys::indexes_of(&tenant) + "~";
         }
-        reached
+        reached.into_iter().map(|it| NamedObject { key: self.stored_key(&it.key), ..it }).collect()
     }
 
     /// Adds what the index at `key` names to `reached`, and returns its retired indexes.
     fn reach_from(&self, key: &str, reached: &mut Vec<NamedObject>) -> Vec<Retired> {
-        let Some(Ok(root)) = self.objects.get(key).map(|(_, body)| summarize_root(body)) else {
+        let get = |key: &str| self.objects.get(&self.stored_key(key));
+        let Some(Ok(root)) = get(key).map(|(_, body)| summarize_root(body)) else {
             return Vec::new();
         };
-        let chunks = root.chunks.iter().filter_map(|chunk| self.objects.get(&chunk.key));
+        let chunks = root.chunks.iter().filter_map(|chunk| get(&chunk.key));
         reached.extend(chunks.filter_map(|(_, body)| summarize_chunk(body).ok()).flatten());
         reached.extend(root.chunks.into_iter().chain(root.layers));
         root.retired

@@ -56,6 +56,17 @@ impl Site {
     async fn new(seed: u64, strata: u64) -> Site {
         let live = TestBucket::new(seed);
         init_label(&live.store(), LIVE, None).await.unwrap();
+        Site::on(live, seed, strata).await
+    }
+
+    /// The same for a cluster with plain keys, as versions up to 0.2.0 made it.
+    async fn new_without_era(seed: u64, strata: u64) -> Site {
+        let live = TestBucket::new(seed);
+        tidewell_index::upgrade(&live.store(), LIVE, None, |_, _| {}).await.unwrap();
+        Site::on(live, seed, strata).await
+    }
+
+    async fn on(live: Arc<TestBucket>, seed: u64, strata: u64) -> Site {
         let mut owner = Owner::attach(live.client().store(), 1).await;
         owner.flush(strata).await;
         owner.flush_inline().await;
@@ -293,7 +304,7 @@ async fn a_backup_that_cannot_pin_copies_a_tenant_that_replaces_each_layer_befor
 async fn a_number_that_was_written_again_does_not_pass_for_the_inline_layer_that_it_held() {
     let site = Site::new(1, 1).await;
     let key = keys::index(&tenant(), 4);
-    let read = site.live.hold(|it| it.key == keys::index(&tenant(), 4));
+    let read = site.live.hold(|it| it.key.starts_with(&keys::index(&tenant(), 4)));
     let mut backup = pin!(site.back_up());
     until_caught(&read, &mut backup).await;
     site.rewrite().await;

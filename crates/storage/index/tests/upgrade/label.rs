@@ -28,7 +28,7 @@ async fn inits_that_race_on_a_faulty_store_agree_on_one_id() {
         bucket.land_late_writes();
         assert_eq!(first, second, "seed {seed}");
         assert_eq!(init_label(&bucket.store(), URL, None).await, Ok((first, false)));
-        assert_eq!(bucket.keys(), [FIRST]);
+        assert_eq!(bucket.keys(), ["eras/fffffffffffffffe", FIRST]);
     }
 }
 

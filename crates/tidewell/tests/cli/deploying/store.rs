@@ -88,7 +88,8 @@ async fn a_deletion_whose_keys_are_refused_is_counted_as_failed() {
     let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
     let incarnation = &shell.json("tenant show shop").await["incarnation"];
     store.set_faults(&Faults { locked_objects: true, ..Faults::default() }).await.unwrap();
-    store.put(&format!("objects/shop/{incarnation}/{incarnation}-99"), "orphan").await.unwrap();
+    let orphan = cluster.stored_key(&format!("objects/shop/{incarnation}/{incarnation}-99"));
+    store.put(&orphan, "orphan").await.unwrap();
     shell.text("tenant delete shop --purge").await;
     eventually("the refusal is counted", async || {
         let metrics = cluster.get(Node::Server(0), "/metrics").await.unwrap();

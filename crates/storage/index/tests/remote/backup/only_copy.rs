@@ -133,7 +133,7 @@ async fn a_backup_that_is_paused_at_any_point_does_not_harm_the_cluster_that_ado
         site.live
             .keys()
             .iter()
-            .filter(|key| *key != FIRST_LABEL)
+            .filter(|key| *key != FIRST_LABEL && !key.starts_with("eras/"))
             .for_each(|key| site.live.lose(key));
         site.back_up().await;
         with_tenant.copy_over(&site.live);
@@ -430,6 +430,23 @@ async fn a_name_that_an_adoption_leaves_vacant_passes_on_the_tokens_issued_since
         .succession
         .deleted_unix_ms;
     assert!((before..=store.unix_ms()).contains(&vacated), "{vacated}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adopted_tenants_gap_begins_with_the_last_run_that_could_copy_it() {
+    let site = Site::new(1, 1).await;
+    let copied = site.vault.store().unix_ms();
+    site.back_up().await;
+    site.live.plant(&site.live.head_key(&tenant()), "rotten");
+    for _ in 0..2 {
+        tokio::time::sleep(Duration::from_hours(1)).await;
+        assert_eq!(site.back_up().await.failed.len(), 1);
+    }
+    let adopted = site.vault.store().unix_ms();
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    let gaps = head(&site.vault, &[]).await.unwrap().token_rule().gaps;
+    let issued = [copied - 1, copied + 1000, adopted - 1, adopted + 1000];
+    assert_eq!(issued.map(|unix_ms| gaps.contains(unix_ms)), [false, true, true, false]);
 }
 
 #[tokio::test(start_paused = true)]

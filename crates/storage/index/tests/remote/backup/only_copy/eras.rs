@@ -55,7 +55,7 @@ async fn adopted(source: &TestBucket, seed: u64, ahead_seconds: u64) -> Arc<Test
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_backup_of_a_related_cluster_changes_a_bucket_whatever_the_clocks_were() {
+async fn no_backup_of_any_cluster_changes_a_bucket_whatever_the_clocks_were() {
     let original = Site::new(1, 300).await.live;
     let first_backup = backup_of(&original, 10).await;
     let restored = adopted(&first_backup, 2, 0).await;
@@ -68,6 +68,8 @@ async fn no_backup_of_a_related_cluster_changes_a_bucket_whatever_the_clocks_wer
         (restored_again, "restored again"),
         (restored, "restored"),
         (original, "original"),
+        (Site::new(8, 1).await.live, "unrelated"),
+        (Site::new_without_era(9, 1).await.live, "made by an earlier version"),
     ];
     let mut backups = Vec::new();
     for (seed, (bucket, text)) in (20..).zip(&clusters) {
@@ -86,6 +88,53 @@ async fn no_backup_of_a_related_cluster_changes_a_bucket_whatever_the_clocks_wer
             assert!(served(&adopted(&source, 31, 0).await).await.unwrap().1 == before.1, "{text}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_keeps_its_tenant_under_an_unrelated_backup_whatever_else_it_loses() {
+    let losses: [&[&str]; 4] = [&[], &["eras/"], &["label/"], &["label/", keys::NAMES]];
+    for other in [Site::new(2, 9).await, Site::new_without_era(3, 9).await] {
+        let unrelated = owner::Backup::of(&*backup_of(&other.live, 10).await);
+        for lost in losses {
+            let bucket = Site::new(1, 1).await.live;
+            let layers = served(&bucket).await.unwrap().1;
+            lost.iter().for_each(|prefix| lose_all(&bucket, prefix));
+            unrelated.copy_over(&bucket);
+            adopt_with(&bucket.store(), LIVE, LOCKED).await.unwrap();
+            assert!(served(&bucket).await.unwrap().1 == layers, "without {lost:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_backup_is_adopted_in_a_prefix_whose_own_era_was_never_used() {
+    for site in [Site::new(1, 1).await, Site::new_without_era(2, 1).await] {
+        let bucket = TestBucket::new(3);
+        init_label(&bucket.store(), LIVE, None).await.unwrap();
+        owner::Backup::of(&*backup_of(&site.live, 10).await).copy_over(&bucket);
+        adopt_with(&bucket.store(), LIVE, LOCKED).await.unwrap();
+        assert!(served(&bucket).await.unwrap().1 == site.live_contents().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_in_an_emptied_bucket_does_not_take_the_former_ones_era() {
+    let bucket = Site::new(1, 9).await.live;
+    let former = owner::Backup::of(&*backup_of(&bucket, 10).await);
+    bucket.keys().iter().filter(|it| !it.starts_with("eras/")).for_each(|key| bucket.lose(key));
+    init_label(&bucket.store(), LIVE, None).await.unwrap();
+    former.copy_over(&bucket);
+    assert_eq!(served(&bucket).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_init_records_the_era_that_a_killed_one_has_only_labelled() {
+    let bucket = TestBucket::new(1);
+    let process = bucket.client();
+    let stop = process.hold(|it| it.is_write() && it.key.starts_with("eras/"));
+    until_caught(&stop, init_label(&process.store(), LIVE, None)).await;
+    let (label, _) = init_label(&bucket.store(), LIVE, None).await.unwrap();
+    assert_eq!(bucket.store().eras().last_cluster(), Some(label.id));
 }
 
 #[tokio::test(start_paused = true)]

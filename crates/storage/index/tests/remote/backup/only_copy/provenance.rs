@@ -101,11 +101,11 @@ async fn an_interrupted_backup_of_a_restored_cluster_is_adopted_although_it_has_
 async fn an_adoption_changes_nothing_while_a_chunk_of_any_tenant_is_damaged() {
     let site = Site::new(1, 300).await;
     site.back_up().await;
-    let key = site.vault.keys().into_iter().find(|key| key.ends_with(keys::CHUNK_SUFFIX)).unwrap();
+    let key = site.vault.keys().into_iter().find(|key| key.contains(keys::CHUNK_SUFFIX)).unwrap();
     site.vault.plant(&key, "rotten");
     let process = site.vault.client();
     let refusal = adopt(&process.store(), VAULT, None).await.unwrap_err();
-    assert!(refusal.to_string().contains(&key), "{refusal}");
+    assert!(refusal.to_string().contains(keys::without_era(&key)), "{refusal}");
     assert!(!process.take_log().iter().any(Logged::is_write));
 }
 

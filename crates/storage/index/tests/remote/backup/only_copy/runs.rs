@@ -143,7 +143,8 @@ async fn a_late_upload_of_any_size_leaves_the_layer_of_a_run_that_followed_a_rol
         let snapshot = owner::Backup::of(&site.live);
         commit_layer(&site, body(1)).await;
         let process = site.vault.client();
-        let pause = process.hold(move |it| it.kind == last_request && it.key == "objects/t/1/2-0");
+        let pause = process
+            .hold(move |it| it.kind == last_request && it.key.starts_with("objects/t/1/2-0."));
         let mut slow = pin!(site.back_up_to(&process));
         until_caught(&pause, &mut slow).await;
 
@@ -151,7 +152,8 @@ async fn a_late_upload_of_any_size_leaves_the_layer_of_a_run_that_followed_a_rol
         commit_layer(&site, body(2)).await;
         // A run that has finished aborts the uploads that it found, so it is held just before that.
         let later = site.vault.client();
-        let end = later.hold(|it| it.kind == Kind::AbortUpload && it.key == "objects/t/1/2-0");
+        let end =
+            later.hold(|it| it.kind == Kind::AbortUpload && it.key.starts_with("objects/t/1/2-0."));
         tokio::select! { biased; () = end.caught(1) => {}, run = site.back_up_to(&later) => drop(run.unwrap()) }
         pause.release();
         // It may start again from the new head, and succeed.
