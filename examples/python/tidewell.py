@@ -50,6 +50,7 @@ ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 SILENCE_SECONDS = WAIT_MS / 1000 + 10
 HTTP_SECONDS = 30
+ATTEMPT_SECONDS = 0.25  # How long each address of a name gets at first.
 LOOKUP_SECONDS = 2  # How long a silent controller at first keeps a known route from being tried again.
 SLOWEST_BYTES_PER_SECOND = 32_000  # Rule 8.
 SEND_BYTES = 64 << 10  # The timeout is for a whole `sendall`, so a frame is sent in pieces.
@@ -73,6 +74,16 @@ FINAL = tuple(code for code in CODES.values() if code not in RETRYABLE)
 Mark = namedtuple("Mark", "lsn digest")
 Marks = namedtuple("Marks", "generation ingested durable horizon")
 Found = namedtuple("Found", "lsn generation exact")
+
+
+def connect(address: tuple[str, int], timeout: float, _source: None = None) -> socket.socket:
+    """Connects to a host, without waiting long for a silent address if another one answers."""
+    if len(socket.getaddrinfo(*address, type=socket.SOCK_STREAM)) > 1:
+        with contextlib.suppress(OSError):
+            stream = socket.create_connection(address, ATTEMPT_SECONDS)
+            stream.settimeout(timeout)
+            return stream
+    return socket.create_connection(address, timeout)
 
 
 class Refused(Exception):
@@ -291,7 +302,7 @@ class Tenant:
     def _connect(self):
         host, port = self.route["address"].rsplit(":", 1)
         # With one request at a time, a timeout does the work of rule 8's pings.
-        stream = socket.create_connection((host.strip("[]"), int(port)), SILENCE_SECONDS)
+        stream = connect((host.strip("[]"), int(port)), SILENCE_SECONDS)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.needs_tls or self.route["url"].startswith("https://"):
             stream = self.tls.wrap_socket(stream, server_hostname=host.strip("[]"))
@@ -375,6 +386,7 @@ class Tenant:
             raise Refused("invalid", f"with TLS, {scheme}://{host} must start with https://")
         else:
             connection = http.client.HTTPConnection(host, timeout=timeout)
+        connection._create_connection = connect
         echoes = set()
         for _ in range(EQUAL_ECHOES):
             with contextlib.closing(connection):  # The next request opens it again.
@@ -564,7 +576,7 @@ class Writer:
 
 
 if __name__ == "__main__":
-    token, authorities = os.environ.get("TIDEWELL_TOKEN"), os.environ.get("TIDEWELL_TLS_CA")
+    token, authorities = (os.environ.get(f"TIDEWELL_{it}", "").strip() or None for it in ("TOKEN", "TLS_CA"))
     shop = Tenant(*sys.argv[1:3], create=True, token=token, authorities=authorities)
     writer = Writer(shop)
     first = writer.append(patch(7, 0, b"hello"))

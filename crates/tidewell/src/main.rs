@@ -92,6 +92,7 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<()> {
+    settings::tidy_environment();
     // This precedes the settings, since those may come from a pipe that can be read only once.
     if std::env::args_os().nth(1).is_some_and(|command| command == "server" || command == "bench") {
         tunables::restart_with_tunables();

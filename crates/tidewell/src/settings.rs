@@ -4,12 +4,13 @@
 //! in the file that `--config` names. A flag wins over the environment, and that over the file.
 
 use std::ffi::OsString;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Arg, ArgMatches, Command, value_parser};
+use tidewell_net::settings::variable_value;
 use toml::Value;
 
 use crate::logging;
@@ -19,6 +20,26 @@ const CONFIG: &str = "config";
 const NO_CLUSTER_ID: &str = "give --cluster-id, or set TIDEWELL_CLUSTER_ID; \
     `tidewell init --store s3://BUCKET` prints the id, and makes one for a new cluster, and \
     `tidewell init --upgrade` does that for a bucket of an earlier version";
+
+/// Replaces each `TIDEWELL_*` variable by its [`variable_value`], for all who read it later. It must
+/// be called before the process has a second thread.
+#[expect(unsafe_code, reason = "clap reads the environment itself")]
+pub fn tidy_environment() {
+    for (name, text) in env::vars_os() {
+        let Some((name, text)) = name.to_str().zip(text.to_str()) else { continue };
+        // An empty prefix is a prefix, under which a cluster may have its records.
+        if !name.starts_with("TIDEWELL_") || (name, text) == ("TIDEWELL_ETCD_PREFIX", "") {
+            continue;
+        }
+        // SAFETY: no other thread exists that could read the environment.
+        unsafe {
+            match variable_value(text) {
+                Some(value) => env::set_var(name, value),
+                None => env::remove_var(name),
+            }
+        }
+    }
+}
 
 /// Gives each role the flags that all roles have, and a variable for every flag.
 pub fn for_roles(command: Command) -> Command {

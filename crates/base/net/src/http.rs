@@ -15,7 +15,8 @@ use reqwest::{
 use rustls::ClientConfig;
 
 use crate::causes::{describe, excerpt, is_tls_mismatch};
-use crate::http_crc::{CrcError, ECHO_CRC, RequestCrcs, Rewritable};
+use crate::http_crc::{CrcError, ECHO_CRC, HEAD_CRC, RequestCrcs, Rewritable};
+use crate::names::{FailingHosts, ShufflingResolver};
 use crate::simulated::Exchange;
 
 const MOST_REDIRECTS: usize = 4;
@@ -106,6 +107,7 @@ pub struct Http {
     client: reqwest::Client,
     simulated: Option<Arc<dyn Exchange>>,
     uses_crcs: bool,
+    failing_hosts: Arc<FailingHosts>,
 }
 
 impl Http {
@@ -116,6 +118,7 @@ impl Http {
     ) -> Result<Http, HttpError> {
         let builder = reqwest::Client::builder()
             .no_proxy()
+            .dns_resolver(ShufflingResolver)
             .redirect(Policy::none())
             .connect_timeout(options.connect_limit)
             .pool_max_idle_per_host(options.idle_connections);
@@ -125,7 +128,12 @@ impl Http {
             None if options.needs_certificates => builder,
             None => builder.tls_certs_only([]),
         };
-        Ok(Http { client: builder.build()?, simulated, uses_crcs: options.uses_crcs })
+        Ok(Http {
+            client: builder.build()?,
+            simulated,
+            uses_crcs: options.uses_crcs,
+            failing_hosts: Arc::default(),
+        })
     }
 
     /// Begins a request, which must be given to [`Http::send`] and not sent by itself.
@@ -185,11 +193,18 @@ impl Http {
         Ok(verified.into())
     }
 
-    async fn exchange(&self, request: Request) -> Result<Response, HttpError> {
-        match &self.simulated {
-            None => Ok(self.client.execute(request).await?),
-            Some(exchange) => exchange.send(request).await,
+    async fn exchange(&self, mut request: Request) -> Result<Response, HttpError> {
+        if let Some(exchange) = &self.simulated {
+            return exchange.send(request).await;
         }
+        let host = request.url().host_str().unwrap_or_default().to_owned();
+        self.failing_hosts.prepare(&host, request.headers_mut());
+        let response = self.client.execute(request).await?;
+        // A refusal with a CRC is Tidewell's own, and new connections would only add to its load.
+        if !response.status().is_success() && !response.headers().contains_key(HEAD_CRC) {
+            self.failing_hosts.note_failure(&host);
+        }
+        Ok(response)
     }
 
     /// Sends the request that `make` makes for `url`, and again wherever that is redirected.

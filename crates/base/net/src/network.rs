@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use rustls::ClientConfig;
 use rustls::client::danger::ServerCertVerifier;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 
 use crate::http::{Http, HttpError, HttpOptions};
 use crate::listener::{Listener, Source};
+use crate::names;
 use crate::restart::acquire_when_released;
 use crate::simulated::Interface;
 use crate::stream::Stream;
@@ -77,7 +78,7 @@ impl Network {
         if let Some(interface) = &self.simulated {
             return interface.connect(address).await.map(Stream::Simulated);
         }
-        let socket = TcpStream::connect(address).await?;
+        let socket = names::connect(address).await?;
         let Some(config) = self.tls.clone() else { return Stream::tcp(socket) };
         socket.set_nodelay(true)?;
         Box::pin(Session::connect(socket, address, config)).await.map(Stream::Tls)

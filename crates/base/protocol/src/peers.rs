@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use tidewell_net::settings::base_url;
 use tidewell_types::Error;
 
 /// Base URLs, written with commas or newlines between them. Clones agree on which one is in use.
@@ -44,11 +45,11 @@ impl FromStr for Peers {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Peers, Error> {
-        let url = |url: &str| match url.trim().split_once("://") {
-            Some(("http" | "https", rest)) if !rest.is_empty() => {
-                Ok(url.trim().trim_end_matches('/').to_owned())
-            }
-            _ => Err(Error::invalid(format!("{url:?} is not a URL like http://HOST:PORT"))),
+        let url = |url: &str| {
+            base_url(url.trim()).map_err(|_| {
+                let shown = without_password(url);
+                Error::invalid(format!("{shown:?} is not a URL like http://HOST:PORT"))
+            })
         };
         let urls = text
             .split(',')
@@ -82,7 +83,11 @@ mod tests {
         let peers: Peers = "http://a/, http://b,http://c".parse().unwrap();
         (0..2).for_each(|_| peers.clone().pass_over("http://a"));
         assert_eq!(peers.current(), "http://b");
-        assert!(["", "a:1", "http://a,"].iter().all(|text| text.parse::<Peers>().is_err()));
+        assert!(
+            ["", "a:1", "http://a,", "http://a http://b", "http://a:port"]
+                .iter()
+                .all(|text| text.parse::<Peers>().is_err())
+        );
     }
 
     #[test]

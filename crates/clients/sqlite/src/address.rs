@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use tidewell_auth::Token;
+use tidewell_net::settings::variable_value;
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Lsn, PAGE_BYTES, TenantName, last_unix_ms};
 
@@ -61,6 +62,7 @@ impl Address {
         environment: impl Fn(&str) -> Option<String>,
         now: SystemTime,
     ) -> Result<Address, Failure> {
+        let environment = |name| Some(variable_value(&environment(name)?)?.to_owned());
         let own_url = environment("TIDEWELL_URL").unwrap_or_else(|| DEFAULT_URL.into());
         let (mut url, mut past) = (own_url.clone(), Vec::new());
         let (mut timeout_seconds, mut cache_mb) = (DEFAULT_TIMEOUT_SECONDS, DEFAULT_CACHE_MB);
@@ -164,6 +166,12 @@ mod tests {
     fn the_name_wins_over_the_environment() {
         assert_eq!(parse("vfs=tidewell").unwrap().url, "http://far");
         assert_eq!(parse("url=http://near").unwrap().url, "http://near");
+    }
+
+    #[test]
+    fn an_empty_variable_is_unset() {
+        let address = Address::parse("shop", &[], |_| Some(String::new()), UNIX_EPOCH).unwrap();
+        assert!(address.url == DEFAULT_URL && address.token.is_none() && address.tls_ca.is_none());
     }
 
     #[test]

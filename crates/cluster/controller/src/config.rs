@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_auth::serving::AccessConfig;
+use tidewell_net::settings::base_url;
 use tidewell_protocol::peers::Peers;
 use tidewell_resources::Clocks;
 use tidewell_types::ClusterId;
@@ -31,7 +32,7 @@ pub struct Config {
     #[arg(long, default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,
     /// The base URL at which others reach it [default: from --listen]
-    #[arg(long)]
+    #[arg(long, value_name = "URL", value_parser = base_url)]
     pub advertise_url: Option<String>,
     /// The id that `tidewell init` printed for the bucket
     #[arg(long, value_name = "ID")]

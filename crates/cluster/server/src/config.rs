@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidewell_auth::serving::{AccessConfig, HTTP_CONNECTION_BYTES};
 use tidewell_cache::FileSystem;
+use tidewell_net::settings::{base_url, host_and_port};
 use tidewell_protocol::http::{Capacity, MAX_LOG_BODY_BYTES, ServerProfile};
 use tidewell_protocol::peers::Peers;
 use tidewell_protocol::serving::VERSION;
@@ -56,10 +57,10 @@ pub struct Config {
     #[arg(long, default_value = "127.0.0.1:0")]
     pub http_listen: SocketAddr,
     /// The HOST:PORT at which clients reach --listen [default: the same]
-    #[arg(long)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise: Option<String>,
     /// The base URL at which others reach --http-listen [default: the same]
-    #[arg(long)]
+    #[arg(long, value_name = "URL", value_parser = base_url)]
     pub advertise_url: Option<String>,
     /// The memory that it may use, in MB [default: 2000, or nine tenths of its container's limit if
     /// that is less]

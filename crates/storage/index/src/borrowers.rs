@@ -5,6 +5,10 @@
 //! layer that no descendant names, while none is waiting for that commit, can never be named again,
 //! and the verdict stays true however late anybody acts on it.
 //!
+//! Only that verdict needs the whole walk. A sweep ends its walk once every candidate is spared, and
+//! begins the next one at the descendants that spared them. Otherwise each name of a purged chain would
+//! read all the heads below it, at every purge.
+//!
 //! The walk needs no receipts. A head that has gone back either looks pending, or names every foreign
 //! layer that the lost indexes named, and so all that they can have lent on.
 
@@ -13,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tidewell_layer::{Layer, Namespace};
 use tidewell_store::{Lane, Operation, ReadError, Store, Tries};
 use tidewell_types::{IndexState, TenantName};
@@ -36,46 +41,99 @@ pub(crate) enum Doubt {
     Unreadable(#[from] IndexError),
 }
 
-/// Shows `spare` every layer that `borrowers` and their descendants name, and returns the borrowers
-/// below which nothing is borrowed any more.
+/// A borrower, and the branches that lead from it to one descendant.
+type Path = Vec<Arc<Namespace>>;
+
+/// The descendants at which the last walks found borrowed layers. They only tell where to look first.
+#[derive(Default)]
+pub(crate) struct Holders(Mutex<Vec<Path>>);
+
+/// The objects that a walk is to spare if they are borrowed.
+pub(crate) trait Suspects: Sync {
+    fn spare(&self, layer: &Layer);
+    fn are_all_spared(&self) -> bool;
+}
+
+/// For a walk that only asks who borrows.
+impl Suspects for () {
+    fn spare(&self, _: &Layer) {}
+
+    fn are_all_spared(&self) -> bool {
+        true
+    }
+}
+
+/// Spares every suspect that `borrowers` or their descendants name, and returns the borrowers below
+/// which nothing is borrowed any more.
 pub(crate) async fn walk(
     store: &Store,
     borrowers: Vec<Borrower>,
-    spare: &(dyn Fn(&Layer) + Sync),
+    suspects: &dyn Suspects,
+    holders: &Holders,
 ) -> Result<Vec<Borrower>, Doubt> {
+    let former = &std::mem::take(&mut *holders.0.lock());
     let walks = stream::iter(borrowers).map(|borrower| async move {
-        let borrows = walk_below(store, &borrower.child, spare).await?;
-        Ok((!borrows).then_some(borrower))
+        let found = walk_below(store, &borrower.child, suspects, former).await?;
+        let is_returned = found.is_empty();
+        holders.0.lock().extend(found);
+        Ok(is_returned.then_some(borrower))
     });
     let verdicts: Result<Vec<_>, Doubt> = walks.buffered(WALKS_IN_FLIGHT).try_collect().await;
     Ok(verdicts?.into_iter().flatten().collect())
 }
 
-/// Returns whether `top` or a descendant names a layer from above `top`.
+/// Returns some of those among `top` and its descendants that name a layer from above `top`, if any does.
 async fn walk_below(
     store: &Store,
     top: &Arc<Namespace>,
-    spare: &(dyn Fn(&Layer) + Sync),
-) -> Result<bool, Doubt> {
-    let mut borrows = false;
+    suspects: &dyn Suspects,
+    former: &[Path],
+) -> Result<Vec<Path>, Doubt> {
+    let mut holders = Vec::new();
+    // The walk itself begins at `top`, and meets whatever doubt these give.
+    for path in former.iter().filter(|path| path.len() > 1 && path[0] == *top) {
+        if let Ok((true, _)) = visit_last(store, path, suspects).await {
+            holders.push(path.clone());
+            if suspects.are_all_spared() {
+                return Ok(holders);
+            }
+        }
+    }
+    holders.clear();
     let mut paths = vec![vec![top.clone()]];
     while let Some(path) = paths.pop() {
-        let Some(namespace) = path.last() else { continue };
-        let indexes = Indexes { store, tenant: &namespace.tenant, tries: Tries::Many };
-        let head = read_settled_head(indexes, namespace).await?;
-        let mut below = head.header.borrowers.clone();
-        if head.header.has_unknown_lists {
-            below = indexes.list_borrowers().await.map_err(IndexError::from)?;
-        }
-        let visit = |layer: &Layer| {
-            borrows |= !path.contains(&layer.object.namespace);
-            spare(layer);
-        };
-        visit_namespace(indexes, head, namespace, visit).await?;
-        below.retain(|it| it.lender == *namespace && !path.contains(&it.child));
+        let (borrows, below) = visit_last(store, &path, suspects).await?;
         paths.extend(below.into_iter().map(|it| [&path[..], &[it.child]].concat()));
+        if borrows {
+            holders.push(path);
+            if suspects.are_all_spared() {
+                break;
+            }
+        }
     }
-    Ok(borrows)
+    Ok(holders)
+}
+
+/// Returns whether the last tenant of `path` names a layer from above the first, and its own borrowers.
+async fn visit_last(
+    store: &Store,
+    path: &[Arc<Namespace>],
+    suspects: &dyn Suspects,
+) -> Result<(bool, Vec<Borrower>), Doubt> {
+    let (namespace, mut borrows) = (&path[path.len() - 1], false);
+    let indexes = Indexes { store, tenant: &namespace.tenant, tries: Tries::Many };
+    let head = read_settled_head(indexes, namespace).await?;
+    let mut below = head.header.borrowers.clone();
+    if head.header.has_unknown_lists {
+        below = indexes.list_borrowers().await.map_err(IndexError::from)?;
+    }
+    let visit = |layer: &Layer| {
+        borrows |= !path.contains(&layer.object.namespace);
+        suspects.spare(layer);
+    };
+    visit_namespace(indexes, head, namespace, visit).await?;
+    below.retain(|it| it.lender == *namespace && !path.contains(&it.child));
+    Ok((borrows, below))
 }
 
 /// Reads the head of a borrower's name, once the borrower has been made or can no longer be.
@@ -114,7 +172,8 @@ async fn visit_namespace(
 
 /// Drops from `header` the borrowers that borrow nothing any more, if that can be found out.
 pub(crate) async fn prune(store: &Store, header: &mut Header) {
-    let walk = walk(store, header.borrowers.clone(), &|_| ());
+    let holders = Holders::default();
+    let walk = walk(store, header.borrowers.clone(), &(), &holders);
     if let Ok(Ok(returned)) = timeout(PRUNING_LIMIT, walk).await {
         header.borrowers.retain(|borrower| !returned.contains(borrower));
     }

@@ -16,6 +16,7 @@ use tidewell_store::Version;
 use tidewell_types::{Generation, Nonce, Receipt};
 use tokio::time::Instant;
 
+use crate::borrowers::Holders;
 use crate::index::{Borrower, Index};
 
 pub(crate) struct Ledger {
@@ -23,6 +24,7 @@ pub(crate) struct Ledger {
     generation: Generation,
     nonce: Nonce,
     state: Mutex<State>,
+    pub(crate) holders: Holders,
 }
 
 struct State {
@@ -103,6 +105,7 @@ impl Ledger {
             namespace: index.namespace().clone(),
             generation: index.generation(),
             nonce: index.header().nonce(),
+            holders: Holders::default(),
             state: Mutex::new(state),
         })
     }
@@ -168,7 +171,7 @@ pub struct Names(pub(crate) Arc<Ledger>);
 impl Names {
     /// A name that has never been used.
     pub fn next(&self) -> NewObject {
-        let Ledger { namespace, generation, nonce, state } = &*self.0;
+        let Ledger { namespace, generation, nonce, state, .. } = &*self.0;
         let counter = {
             let mut state = state.lock();
             let counter = state.next_counter;

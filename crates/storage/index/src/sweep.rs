@@ -25,7 +25,7 @@ use tidewell_types::{Generation, IndexState};
 use tokio::task::coop::consume_budget;
 
 pub use self::dry_run::needs_purge;
-use crate::borrowers::{Doubt, walk};
+use crate::borrowers::{Doubt, Suspects, walk};
 use crate::dropped::is_among_newest_two;
 use crate::errors::{Corruption, IndexError, MISSING, Required};
 use crate::index::{Borrower, Header, Index, Root};
@@ -86,6 +86,16 @@ pub enum SweepError {
 
 /// Keys that may be garbage, with the sizes of their objects.
 type Candidates = BTreeMap<String, u64>;
+
+impl Suspects for Mutex<&mut Candidates> {
+    fn spare(&self, layer: &Layer) {
+        self.lock().remove(&layer.key());
+    }
+
+    fn are_all_spared(&self) -> bool {
+        self.lock().is_empty()
+    }
+}
 
 impl Sweeper {
     /// Lists the name's objects, indexes, heat maps and uploads, and removes those that can never be
@@ -295,8 +305,7 @@ impl Sweeper {
     ) -> Result<u64, Doubt> {
         let count = candidates.len();
         let shared = Mutex::new(&mut *candidates);
-        let spare = |layer: &Layer| _ = shared.lock().remove(&layer.key());
-        let returned = walk(&self.store, borrowers, &spare).await?;
+        let returned = walk(&self.store, borrowers, &shared, &self.ledger.holders).await?;
         let lent = count - candidates.len();
         candidates.extend(returned.iter().map(|borrower| (keys::borrower(borrower), 0)));
         self.ledger.note_returned(returned);

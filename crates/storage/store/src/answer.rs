@@ -106,6 +106,11 @@ pub(crate) fn status_of(error: &object_store::Error) -> Option<u16> {
     Some(cause_in::<RetryError>(error)?.status()?.as_u16())
 }
 
+/// Whether a conditional write has met another. S3 then never completes that multipart upload.
+pub(crate) fn is_conflict(error: &object_store::Error) -> bool {
+    element(body_of(error), "Code") == Some("ConditionalRequestConflict")
+}
+
 /// Goes by the reply, because `object_store`'s variants go by its status, and mix up 409 with 412.
 pub(crate) fn classify(error: object_store::Error) -> Failure {
     match status_of(&error) {

@@ -187,6 +187,7 @@ pub trait Bucket: Send + Sync + 'static {
     ) -> Result<StoredPart, Failure>;
 
     /// Makes the object out of these parts, if the whole has `checksum` and `condition` holds.
+    /// An upload that the store will never complete is [`Failure::Missing`].
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,

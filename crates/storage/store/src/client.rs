@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use tidewell_net::settings::variable_value;
 use tidewell_types::{Generation, RequestProgress, TenantName};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -69,9 +70,11 @@ pub(crate) struct Setbacks {
     timeouts: u32,
 }
 
+/// The variables that have a value.
 fn environment() -> impl Iterator<Item = (String, String)> {
-    std::env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+    std::env::vars_os().filter_map(|(name, text)| {
+        Some((name.into_string().ok()?, variable_value(&text.to_string_lossy())?.into()))
+    })
 }
 
 impl Store {

@@ -9,8 +9,8 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use object_store::{ClientConfigKey as Key, ClientOptions};
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Certificate, Client, NoProxy, Proxy, Url};
+use tidewell_net::ShufflingResolver;
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -99,19 +99,5 @@ fn parse_flag(text: &str) -> Outcome<bool> {
         "1" | "true" | "on" | "yes" | "y" => Ok(true),
         "0" | "false" | "off" | "no" | "n" => Ok(false),
         _ => Err(format!("{text} is neither true nor false").into()),
-    }
-}
-
-/// Spreads the connections over all of the store's addresses.
-struct ShufflingResolver;
-
-impl Resolve for ShufflingResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(async move {
-            // The client replaces the port.
-            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
-            fastrand::shuffle(&mut addresses);
-            Ok(Box::new(addresses.into_iter()) as Addrs)
-        })
     }
 }

@@ -11,6 +11,7 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 use reqwest::Certificate;
+use tidewell_net::FailingHosts;
 use tokio::time::Instant;
 
 use crate::answer::ExpectedHeader;
@@ -63,8 +64,8 @@ impl HttpConnector for Connector {
         let inner = inner.map_err(unusable)?;
         let date = Arc::<StoreClock>::default();
         *self.date.lock() = date.clone();
-        let client =
-            HttpClient::new(Interceptor { inner, date, request_id: self.request_id.clone() });
+        let (request_id, failing_hosts) = (self.request_id.clone(), FailingHosts::default());
+        let client = HttpClient::new(Interceptor { inner, date, request_id, failing_hosts });
         *self.latest.lock() = Some(client.clone());
         Ok(client)
     }
@@ -77,27 +78,35 @@ struct Interceptor {
     inner: reqwest::Client,
     date: Arc<StoreClock>,
     request_id: Arc<ExpectedHeader>,
+    failing_hosts: FailingHosts,
 }
 
 impl Interceptor {
-    async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn execute(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.extensions().get::<Listing>().is_some();
         let is_deletion = request.uri().query() == Some("delete");
         let is_for_store = is_listing || is_for_s3(&request);
         let secrets = Secrets::of(&request);
+        let host = request.uri().host().unwrap_or_default().to_owned();
+        self.failing_hosts.prepare(&host, request.headers_mut());
         let reply = match request.body().content_length() > SLICE_BYTES
             && request.headers().contains_key(http::header::CONTENT_LENGTH)
         {
             true => large_body::send(&self.inner, request).await?,
             false => HttpService::call(&self.inner, request).await?,
         };
+        let has_request_id = reply.headers().contains_key("x-amz-request-id");
+        let is_foreign = is_for_store && !has_request_id && self.request_id.was_seen();
+        if reply.status().is_server_error() || is_foreign {
+            self.failing_hosts.note_failure(&host);
+        }
         if !reply.status().is_success() && reply.status() != http::StatusCode::NOT_MODIFIED {
             return redact(reply, &secrets).await;
         }
         if !is_for_store {
             return Ok(reply);
         }
-        let is_usual = self.request_id.accepts(reply.headers().contains_key("x-amz-request-id"));
+        let is_usual = self.request_id.accepts(has_request_id);
         match (is_listing, is_usual) {
             // A listing shows by its body whose it is.
             (true, _) => Listing::set_aside(reply).await,

@@ -18,7 +18,7 @@ use object_store::{
     ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion,
 };
 
-use crate::answer::{ExpectedHeader, classify, status_of, unsettled};
+use crate::answer::{ExpectedHeader, classify, is_conflict, status_of, unsettled};
 use crate::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
@@ -369,6 +369,10 @@ impl Bucket for S3Bucket {
         let parts = parts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
         let path = self.path(&upload.key)?;
         let reply = amendment.during(self.s3.complete_multipart(&path, &upload.id, parts)).await;
+        if reply.as_ref().is_err_and(is_conflict) {
+            _ = self.abort_upload(upload).await;
+            return Err(Failure::Missing);
+        }
         reply.map(drop).map_err(classify)
     }
 

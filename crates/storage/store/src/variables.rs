@@ -1,4 +1,4 @@
-//! Checks the `AWS_*` variables that `object_store` would ignore.
+//! Checks the `AWS_*` variables that `object_store` would ignore, or could make no request from.
 //!
 //! An ignored variable would send requests to another place, or under another identity, than the
 //! operator asked for. So each one that has such a meaning either works or is refused.
@@ -8,10 +8,13 @@ use std::fs;
 
 use http::HeaderValue;
 use reqwest::Certificate;
+use tidewell_net::settings::{is_http_url, variable_value};
 
 /// These select settings in the shared files of the AWS tools.
 const PROFILE_VARIABLES: [&str; 4] =
     ["AWS_PROFILE", "AWS_DEFAULT_PROFILE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"];
+/// The first of these that is set counts.
+const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 /// A credential service, and the file with the token for it. Given only one of a pair, the library
 /// would go on to the instance's role.
 const SERVICES_AND_TOKENS: [(&str, &str); 2] = [
@@ -62,15 +65,19 @@ pub(crate) fn check_virtual_host(
     Err(OpenError::Variable("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", why))
 }
 
-/// The variables whose names begin with `AWS_`.
+/// The variables whose names begin with `AWS_`, and that have a value.
 pub(crate) struct Variables(pub(super) BTreeMap<String, String>);
 
 impl Variables {
     pub(crate) fn checked(
         all: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Variables, OpenError> {
-        let variables =
-            Variables(all.into_iter().filter(|(name, _)| name.starts_with("AWS_")).collect());
+        let own = all.into_iter().filter(|(name, _)| name.starts_with("AWS_"));
+        let set = own.filter_map(|(name, text)| Some((name, variable_value(&text)?.into())));
+        let variables = Variables(set.collect());
+        variables.check_words()?;
+        variables
+            .check_urls(ENDPOINT_VARIABLES.into_iter().find(|it| variables.get(it).is_some()))?;
         variables.check_profile()?;
         variables.check_fips()?;
         if !variables.has_keys() {
@@ -80,7 +87,7 @@ impl Variables {
     }
 
     fn get(&self, name: &str) -> Option<&str> {
-        self.0.get(name).map(String::as_str).filter(|value| !value.is_empty())
+        self.0.get(name).map(String::as_str)
     }
 
     fn has_any(&self, names: &[&str]) -> bool {
@@ -93,7 +100,37 @@ impl Variables {
     }
 
     fn has_endpoint(&self) -> bool {
-        self.has_any(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"])
+        self.has_any(&ENDPOINT_VARIABLES)
+    }
+
+    /// These become part of a header or a URL. No value is quoted, since some are secrets.
+    fn check_words(&self) -> Result<(), OpenError> {
+        let names = [
+            "AWS_ACCESS_KEY_ID",
+            "AWS_SESSION_TOKEN",
+            "AWS_REGION",
+            "AWS_DEFAULT_REGION",
+            "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+        ];
+        let is_word =
+            |text: &str| text.bytes().all(|it| it.is_ascii_graphic() && !b"\"'".contains(&it));
+        match names.into_iter().find(|name| !self.get(name).is_none_or(is_word)) {
+            Some(name) => {
+                let why = "it has a space, a quote or a character that is not printable ASCII";
+                Err(OpenError::Variable(name, why.into()))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn check_urls(&self, names: impl IntoIterator<Item = &'static str>) -> Result<(), OpenError> {
+        match names.into_iter().find(|name| !self.get(name).is_none_or(is_http_url)) {
+            Some(name) => {
+                let why = "it must be like https://HOST or http://HOST:PORT, without quotes";
+                Err(OpenError::Variable(name, why.into()))
+            }
+            None => Ok(()),
+        }
     }
 
     /// A profile is harmless if other variables override all that it could say, as they do in the
@@ -122,6 +159,11 @@ impl Variables {
     }
 
     fn check_credential_services(&self) -> Result<(), OpenError> {
+        self.check_urls([
+            "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+            "AWS_ENDPOINT_URL_STS",
+            "AWS_METADATA_ENDPOINT",
+        ])?;
         let needs = |name, other| Err(OpenError::Variable(name, format!("it needs {other} too")));
         for (service, token_file) in SERVICES_AND_TOKENS {
             match (self.get(service), self.read(token_file)?) {
@@ -158,5 +200,36 @@ impl Variables {
         // The path is not quoted, since a token may have been put in its place by mistake.
         let contents = self.get(name).map(fs::read).transpose();
         contents.map_err(|why| OpenError::Variable(name, format!("cannot read its file: {why}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn checked(all: &[(&str, &str)]) -> Result<Variables, OpenError> {
+        Variables::checked(all.iter().map(|&(name, value)| (name.into(), value.into())))
+    }
+
+    #[test]
+    fn an_empty_variable_is_unset_and_a_lines_end_is_no_part_of_a_value() {
+        let all =
+            [("AWS_ACCESS_KEY_ID", ""), ("AWS_SESSION_TOKEN", "\r"), ("AWS_REGION", "eu\r\n")];
+        assert_eq!(checked(&all).unwrap().0, [("AWS_REGION".into(), "eu".into())].into());
+    }
+
+    #[test]
+    fn a_variable_from_which_no_request_can_be_made_is_refused_by_name() {
+        for (name, value) in [
+            ("AWS_ENDPOINT_URL", "127.0.0.1:9000"),
+            ("AWS_ENDPOINT_URL_S3", "\"http://127.0.0.1:9000\""),
+            ("AWS_METADATA_ENDPOINT", "127.0.0.1"),
+            ("AWS_REGION", "eu-west-1 # Ireland"),
+            ("AWS_SESSION_TOKEN", "two\nlines"),
+        ] {
+            let refusal = checked(&[(name, value)]).err();
+            assert!(matches!(refusal, Some(OpenError::Variable(it, _)) if it == name), "{name}");
+        }
+        checked(&[("AWS_ENDPOINT", "unused"), ("AWS_ENDPOINT_URL", "http://127.0.0.1:1")]).unwrap();
     }
 }

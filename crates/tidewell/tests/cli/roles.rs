@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewell_emulator::aws_variables;
-use tidewell_local::{Cluster, Node, Port};
+use tidewell_local::{Cluster, Etcd, Node, Port};
 use tokio::time::timeout;
 
 use crate::shell::{
@@ -67,6 +67,50 @@ async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
         assert_eq!(next_line(&mut lines(role.stdout.take()), "ready ").await, expected);
         role.kill().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn an_empty_variable_is_unset_and_a_lines_end_is_no_part_of_a_value() {
+    let dir = TempDir::new().unwrap();
+    let variables =
+        [("LISTEN", "127.0.0.1:0\r"), ("ETCD", ""), ("ADVERTISE_URL", "http://here/\n")];
+    let shell = Shell(variables.map(|(name, it)| (format!("TIDEWELL_{name}"), it.into())).into());
+    let mut role =
+        shell.spawn(&format!("controller --cluster-id {ID} --dir {}", dir.path().display()));
+    assert_eq!(next_line(&mut lines(role.stdout.take()), "ready ").await, "http://here");
+    role.kill().await.unwrap();
+}
+
+#[test]
+fn an_address_that_nobody_could_reach_is_not_advertised() {
+    for (role, flag, wrong) in [
+        ("server", "--advertise", ""),
+        ("server", "--advertise", "127.0.0.1"),
+        ("server", "--advertise", "http://127.0.0.1:7401"),
+        ("server", "--advertise-url", "http://:7402"),
+        ("controller", "--advertise-url", "http://$HOST:7400"),
+    ] {
+        let output = Command::new(TIDEWELL).args([role, flag, wrong]).output().unwrap();
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            complaint.contains(&format!("invalid value '{wrong}' for '{flag} ")),
+            "{complaint}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_controller_warns_if_etcd_lengthens_its_lease() {
+    let dir = TempDir::new().unwrap();
+    let mut options = small_cluster(&dir, 1);
+    let etcd = Etcd::launch(dir.path(), 1).await.unwrap();
+    options.etcd = Some(etcd.urls());
+    // With its default timeouts, etcd grants no less than 2 s.
+    options.controller.args = vec!["--lease-seconds=1".into()];
+    let cluster = Cluster::launch(options).await.unwrap();
+    cluster.shut_down().await;
+    let log = fs::read_to_string(cluster.log_of(Node::Controller)).unwrap();
+    assert!(log.lines().any(|it| it.contains("WARN") && it.contains("--lease-seconds")), "{log}");
 }
 
 #[tokio::test]

@@ -139,3 +139,22 @@ assert reader.read(writer.append(add(0, 0, 7)), 0)[0][0] == 7  # Rule 2 needs a 
 "#;
     assert_passes(script).await;
 }
+
+#[tokio::test]
+async fn a_silent_first_address_is_not_waited_for() {
+    let script = r#"
+resolve, real_connect, waits = socket.getaddrinfo, socket.socket.connect, []
+def silent_first(host, port, *more, **named):
+    return resolve("127.0.0.2", port, *more, **named) + resolve(host, port, *more, **named)
+def unless_silent(stream, address):
+    if address[0] == "127.0.0.2":
+        waits.append(stream.gettimeout())
+        raise socket.timeout()
+    real_connect(stream, address)
+
+socket.getaddrinfo, socket.socket.connect = silent_first, unless_silent
+Tenant(sys.argv[1], "shop").marks()
+assert len(waits) >= 2 and max(waits) < 1, waits
+"#;
+    assert_passes(script).await;
+}

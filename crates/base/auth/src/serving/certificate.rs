@@ -1,7 +1,7 @@
 //! The certificate that a process shows, which can be replaced while it runs.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use rustls::client::danger::ServerCertVerifier;
@@ -25,6 +25,10 @@ pub(crate) struct Certificate {
     /// The file of the authorities that this process trusts, as its peers are likely to. Without one,
     /// it trusts the machine's.
     authorities: Option<PathBuf>,
+    /// What that file held when the certificate was last read.
+    roots: RwLock<RootCertStore>,
+    /// The machine's authorities, which take long to load.
+    machine: OnceLock<Option<Box<dyn ServerCertVerifier>>>,
     current: RwLock<Arc<CertifiedKey>>,
 }
 
@@ -34,11 +38,13 @@ impl Certificate {
         hosts: Vec<ServerName<'static>>,
         authorities: Option<PathBuf>,
     ) -> Result<Certificate, KeyError> {
-        Ok(Certificate { current: RwLock::new(read(&paths)?), paths, hosts, authorities })
+        let (current, roots) = (read(&paths)?.into(), read_roots(authorities.as_deref()).into());
+        Ok(Certificate { paths, hosts, authorities, roots, machine: OnceLock::new(), current })
     }
 
     /// Keeps the old one unless both files are sound and belong together, and peers would take the new one.
     pub fn read_again(&self) -> Result<(), KeyError> {
+        *self.roots.write() = read_roots(self.authorities.as_deref());
         let (fresh, current) = (read(&self.paths)?, self.current.read().clone());
         if fresh.cert != current.cert {
             self.check_renewal(&current, &fresh)?;
@@ -49,24 +55,39 @@ impl Certificate {
 
     pub fn is_out_of_date(&self) -> bool {
         let current = self.current.read().clone();
-        check_chain(&current, &RootCertStore::empty()).is_err_and(|flaw| is_about_dates(&flaw))
+        self.check_dates(&current).is_err()
+    }
+
+    /// A chain may go on past a trusted authority, as with a cross-signature. Peers never look at the
+    /// dates of that part.
+    fn check_dates(&self, key: &CertifiedKey) -> Result<(), Error> {
+        let of_dates = |it: Result<(), Error>| it.err().filter(is_about_dates).map_or(Ok(()), Err);
+        let Err(flaw) = of_dates(check_chain(key, &self.roots.read())) else { return Ok(()) };
+        let load = || machine_authorities().ok().map(|it| Box::new(it) as _);
+        match (&self.authorities, self.hosts.first()) {
+            (None, Some(host)) => match self.machine.get_or_init(load) {
+                Some(machine) => of_dates(check_by(&**machine, key, host)),
+                None => Err(flaw),
+            },
+            _ => Err(flaw),
+        }
     }
 
     /// Peers may use other names and authorities than this process knows of. So apart from its dates,
     /// the new certificate is held only to the checks that the current one passes.
     fn check_renewal(&self, current: &CertifiedKey, fresh: &CertifiedKey) -> Result<(), Error> {
-        let mut roots = RootCertStore::empty();
-        let known = self.authorities.as_ref().and_then(|path| read_pem(path, "a certificate").ok());
-        roots.add_parsable_certificates(known.unwrap_or_default());
-        if let Err(flaw) = check_chain(fresh, &roots)
-            && (is_about_dates(&flaw) || check_chain(current, &roots).is_ok())
-        {
-            return Err(flaw);
+        self.check_dates(fresh)?;
+        let roots = self.roots.read().clone();
+        if check_chain(current, &roots).is_ok() {
+            check_chain(fresh, &roots)?;
         }
         let mut covered = self.hosts.iter().filter(|host| check_host(current, host).is_ok());
         covered.try_for_each(|host| {
-            if self.authorities.is_none() && check_by_machine(current, host).is_ok() {
-                check_by_machine(fresh, host)?;
+            if self.authorities.is_none()
+                && let Ok(machine) = machine_authorities()
+                && check_by(&machine, current, host).is_ok()
+            {
+                check_by(&machine, fresh, host)?;
             }
             check_host(fresh, host)
         })
@@ -81,11 +102,20 @@ fn check_chain(key: &CertifiedKey, roots: &RootCertStore) -> Result<(), Error> {
     verify_server_cert_signed_by_trust_anchor(&own, roots, &key.cert[1..], now, algorithms)
 }
 
-fn check_by_machine(key: &CertifiedKey, host: &ServerName) -> Result<(), Error> {
+fn check_by(
+    verifier: &dyn ServerCertVerifier,
+    key: &CertifiedKey,
+    host: &ServerName,
+) -> Result<(), Error> {
     let now = UnixTime::since_unix_epoch(system_clock());
-    machine_authorities()?
-        .verify_server_cert(key.end_entity_cert()?, &key.cert[1..], host, &[], now)
-        .map(drop)
+    verifier.verify_server_cert(key.end_entity_cert()?, &key.cert[1..], host, &[], now).map(drop)
+}
+
+fn read_roots(authorities: Option<&Path>) -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    let known = authorities.and_then(|path| read_pem(path, "a certificate").ok());
+    roots.add_parsable_certificates(known.unwrap_or_default());
+    roots
 }
 
 fn check_host(key: &CertifiedKey, host: &ServerName) -> Result<(), Error> {
@@ -109,12 +139,44 @@ mod tests {
     use std::fs;
     use std::time::Duration;
 
-    use rcgen::{CertificateParams, KeyPair, date_time_ymd};
+    use rcgen::{
+        BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
+    };
 
     use super::*;
     use crate::keyring::Keyring;
 
     const AN_HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn only_the_dates_below_the_trusted_authority_count() {
+        let dir = tempfile::tempdir().unwrap();
+        let [chain, key, trusted] = ["chain", "key", "trusted"].map(|name| dir.path().join(name));
+        let params = |name: &str, until| {
+            let mut params = CertificateParams::new([name.into()]).unwrap();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.not_after = date_time_ymd(until, 1, 1);
+            if name != "here" {
+                params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            }
+            params
+        };
+        let names = ["here", "middle", "root", "old-root"];
+        let keys = names.map(|_| KeyPair::generate().unwrap());
+        fs::write(&key, keys[0].serialize_pem()).unwrap();
+        fs::write(&trusted, params("root", 3000).self_signed(&keys[2]).unwrap().pem()).unwrap();
+        for expired in &names[..3] {
+            let certify = |at: usize| {
+                let own = params(names[at], if names[at] == *expired { 2001 } else { 3000 });
+                let issuer = Issuer::new(params(names[at + 1], 3000), &keys[at + 1]);
+                own.signed_by(&keys[at], &issuer).unwrap().pem()
+            };
+            fs::write(&chain, [0, 1, 2].map(certify).concat()).unwrap();
+            let (paths, hosts) = ([chain.clone(), key.clone()], vec!["here".try_into().unwrap()]);
+            let certificate = Certificate::read(paths, hosts, Some(trusted.clone())).unwrap();
+            assert_eq!(certificate.is_out_of_date(), *expired != "root", "{expired}");
+        }
+    }
 
     #[test]
     fn a_certificate_that_peers_would_refuse_does_not_replace_a_good_one() {

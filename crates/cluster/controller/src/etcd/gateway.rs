@@ -167,7 +167,15 @@ impl Gateway {
     pub(super) async fn grant(&self, time: Duration) -> Result<i64, StorageError> {
         let granted =
             self.call("lease/grant", json!({"TTL": time.as_secs()}), time.min(BULK_LIMIT));
-        granted.await.map(|granted: Granted| granted.id)
+        let Granted { id, ttl } = granted.await?;
+        if ttl > time.as_secs() as i64 {
+            tracing::warn!(
+                granted_seconds = ttl,
+                "etcd grants no lease as short as --lease-seconds, so a takeover will take longer; \
+                 its shortest is 1.5 times its --election-timeout"
+            );
+        }
+        Ok(id)
     }
 
     /// False if the lease has ended.

@@ -7,7 +7,7 @@ use tidewell_index::testing::{self, TestBucket};
 use tidewell_index::{IndexError, ScrubOptions, ScrubReport, list_names, read_index, scrub};
 use tidewell_store::{
     Bucket, Checksums, Condition, Failure, Payload, ProbeError, S3Bucket, Store, StoreOptions,
-    Trial,
+    StoredPart, Trial, UnfinishedUpload,
 };
 use tidewell_types::ServerId;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -27,6 +27,10 @@ fn assert_unsettled<T>(result: Result<T, Failure>) {
 
 async fn audit(store: &Store) -> ScrubReport {
     scrub(store, &ScrubOptions::default(), |_, _| {}).await.unwrap()
+}
+
+fn variables(url: &str) -> impl Iterator<Item = (String, String)> {
+    aws_variables(url, "test").into_iter().map(|(name, value)| (name.into(), value))
 }
 
 /// Starts a service that has one reply, and gives its URL.
@@ -76,6 +80,35 @@ async fn assert_nothing_is_settled(gateway: Faults) {
     assert!(matches!(index, Err(IndexError::Unavailable(_))), "{index:?}");
     assert!(!owner.store.answers().await);
     assert_eq!(owner.store.trial(ServerId(0), 0).await, Trial::Failed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_whose_completion_meets_a_conflict_must_be_begun_again() {
+    let url = answer_always("409 Conflict", "<Code>ConditionalRequestConflict</Code>").await;
+    let bucket = S3Bucket::open(BUCKET, variables(&url), 1).unwrap();
+    let upload = UnfinishedUpload { key: "large".into(), id: "1".into() };
+    let parts = [StoredPart { tag: "1".into(), checksum: 0 }];
+    let completed = bucket.complete_upload(&upload, &parts, 0, Condition::Absent).await;
+    assert_eq!(completed, Err(Failure::Missing));
+    assert_unsettled(bucket.put("key", Payload::from(noise(1)), Condition::Absent).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_only_fails_does_not_keep_the_connection_to_the_stores_name() {
+    let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://localhost:{}", gateway.local_addr().unwrap().port());
+    let bucket = S3Bucket::open(BUCKET, variables(&url), 1).unwrap();
+    let asking = tokio::spawn(async move { while bucket.get("key", None).await.is_err() {} });
+    let (input, mut output) = gateway.accept().await.unwrap().0.into_split();
+    let (mut lines, mut requests) = (BufReader::new(input).lines(), 0);
+    while let Ok(Some(line)) = lines.next_line().await {
+        if line.is_empty() {
+            requests += 1;
+            assert!(requests < 100, "the name is never looked up again");
+            output.write_all(b"HTTP/1.1 503 No\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        }
+    }
+    asking.abort();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -242,6 +242,35 @@ async fn a_grandchild_outlives_both_ancestors_and_their_names_and_the_last_purge
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repeated_purge_costs_the_same_however_long_the_chain_to_its_last_borrower() {
+    let mut costs = Vec::new();
+    for depth in [2, 20] {
+        let bucket = TestBucket::new(1);
+        let mut last = parent(&bucket).await;
+        for number in 1..=depth {
+            last = branch(&bucket, &mut last, &format!("b{number}"), 3020).await;
+        }
+        for number in 1..depth {
+            change(&bucket, &format!("b{number}"), PURGE).await;
+        }
+        let root = change(&bucket, "t", PURGE).await.committer;
+        let lent = sweep(&root).await;
+        bucket.take_log();
+        assert!(sweep(&root).await == lent && lent > 0);
+        costs.push(bucket.take_log().len());
+
+        // A branch that the last sweep has not seen becomes the only holder.
+        let mut heir = branch(&bucket, &mut last, "heir", 3020).await;
+        rewrite(&mut last).await;
+        assert_eq!(sweep(&root).await, lent);
+        assert_whole(&bucket);
+        rewrite(&mut heir).await;
+        assert_eq!(sweep(&root).await, 0);
+    }
+    assert_eq!(costs[0], costs[1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_branch_can_be_branched_back_to_its_deleted_parents_name() {
     let bucket = TestBucket::new(1);
     let mut child = branch(&bucket, &mut parent(&bucket).await, "child", 3020).await;
