@@ -343,7 +343,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A backup waited for a dead server at each of its tenants](a-backup-waited-for-a-dead-server-at-each-tenant.md)
 - [A backup was adopted without its manifest](a-backup-was-adopted-without-its-manifest.md)
 - [A bad entry blocked the Python writer for good](a-bad-entry-blocked-the-python-writer.md)
-- [A branch at the end of the log was refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md) (partly open)
+- [A branch at the end of the log was refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md)
 - [A branch behind a migration lacked acknowledged commits](a-branch-behind-a-migration-lacks-commits.md)
 - [A branch from before the first commit could not be written](sqlite-branch-before-the-first-commit.md) (partly open)
 - [A branch that is only read never frees dropped pages](an-unwritten-branch-keeps-dropped-pages.md) (open)
@@ -638,8 +638,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md)
 - [An unforced move dropped WAL that was sent early](an-unforced-move-dropped-early-wal.md)
 - [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md) (open)
-- [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md) (open)
-- [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (open)
+- [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md)
+- [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (partly open)
 - [A token opened an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)
 - [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
 - [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)

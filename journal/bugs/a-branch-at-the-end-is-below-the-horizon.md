@@ -1,7 +1,5 @@
 # A branch at the end of the log is refused as below the horizon
 
-This is partly open.
-
 ## Who found it
 
 An independent test of [the tickets](../tickets.md), by a model.
@@ -18,12 +16,13 @@ A redirect that carries `parent_lsn` made that window longer.
 
 ## The fix
 
-If the horizon passes the point during the redirect, the leader chooses it again. The older window,
-from that choice to the loan, remains. A fix that repeated the refused job (`0d4179c7`) was undone.
+If the horizon passes the point during the redirect, the leader chooses it again. If it passes the point
+between that choice and the loan, the branch takes the durable end of the index that was lent. That index
+cannot change, so there is no race left to lose. A fix that repeated the refused job (`0d4179c7`) was undone.
 In an independent test, by a model, it lost the race for 40 s beside a parent that kept no history, and
-one request left over 100 indexes. The owner should choose the point when it makes the loan.
+one request left over 100 indexes.
 
 ## The test
 
 `a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redirect` (`promises`) covers the
-redirect, and `branch_at_the_end_is_below_the_horizon.py` among the known issues shows the rest.
+redirect, and `so_it_is_if_the_horizon_rises_before_the_parent_lends` the rest.

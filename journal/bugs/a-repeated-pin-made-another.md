@@ -16,12 +16,13 @@ The library repeats the request, and the owner could not tell a repeat from a ne
 
 ## The fix
 
-There is none yet. One was tried, and passed the test: the call names a random number, and the owner
-remembers the number of each pin for as long as that pin lasts. It has had no wider checks.
+The call names a random number, and the owner
+remembers the number of each pin for as long as that pin lasts. The number is not stored, so a repeat that
+reaches another owner still makes a pin. That takes a change of owner for each spare pin.
 
 Not to repeat the request was rejected, since a backup could then not pin during a failover. To share
 a recent pin among all callers would let one backup end another's.
 
 ## The test
 
-`a_pin_whose_answer_is_lost_is_made_once` (`tidewell`, `promises`) is expected to fail.
+`a_pin_whose_answer_is_lost_is_made_once` (`tidewell`, `promises`).

@@ -18,9 +18,10 @@ use crate::http::{
     AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
     CreationQuery, DeleteQuery, Deleted, DeletedTenant, DutyQuery, ErrorBody, Explanation, Flush,
     JsonChangedPages, LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore,
-    MarkBeforeQuery, Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinnedIndex,
-    Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo,
-    ServerStatus, TenantState, TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
+    MarkBeforeQuery, Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinQuery,
+    PinnedIndex, Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery,
+    ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete, UsageList, UsageQuery,
+    VersionQuery,
 };
 use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
@@ -123,7 +124,7 @@ fn history(api: &mut Api) {
     api.add(Post, "/v1/tenants/{tenant}/sweep", "sweep", "Deletes objects that nothing can reach")
         .answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/pin", "pin", "Keeps its present layers for a day")
-        .answers::<PinnedIndex>();
+        .query::<PinQuery>().answers::<PinnedIndex>();
     api.add(Post, "/v1/tenants/{tenant}/unpin", "unpin", "Ends a pin early")
         .takes::<PinnedIndex>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/layers", "layers", "Its layers, oldest first")

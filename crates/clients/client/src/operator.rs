@@ -136,8 +136,8 @@ impl Tenant {
     /// Has the bucket keep the tenant's present index and layers for a day, so that a backup can
     /// copy them. It returns the number of that index. Only the newest eight pins are kept.
     pub async fn pin(&self) -> Result<u64, Error> {
-        let PinnedIndex { index } =
-            self.ask_owner(self.call(Method::POST, "/pin"), |_| None).await?;
+        let call = self.call(Method::POST, &format!("/pin?nonce={}", fastrand::u64(..)));
+        let PinnedIndex { index } = self.ask_owner(call, |_| None).await?;
         Ok(index)
     }
 

@@ -55,13 +55,18 @@ impl Lifecycle {
             }
         };
         let BranchSource { incarnation, lsn, .. } = source;
+        let is_at_end = point == Point::Newest;
         let mismatch = |state: &TenantState| {
-            let is_meant = [point, Point::Lsn(lsn)]
+            // The branch point moves on if the horizon passes it before the loan.
+            let later =
+                state.source.as_ref().filter(|_| is_at_end).map_or(lsn, |it| it.lsn.max(lsn));
+            let is_meant = [point, Point::Lsn(later)]
                 .into_iter()
                 .any(|it| is_branch(state, parent, Some(incarnation), it));
             (!is_meant).then(|| format!("and is not a branch of {parent} at {lsn}"))
         };
-        self.ensure_exists(name, Request::Branch(source), *server, named, deadline, mismatch).await
+        let request = Request::Branch { source, is_at_end };
+        self.ensure_exists(name, request, *server, named, deadline, mismatch).await
     }
 
     /// Has a tenant's owner find the position that `point` means, and make it durable.

@@ -106,7 +106,9 @@ impl Lifecycle {
         let read_version = reading.iter().flatten().map(|head| head.version).next();
         let present = match with_known_damage(placement, name, reading) {
             Err(Obstacle::Corrupt { etag, .. }) if request.is_forced() => {
-                check_forced(placement.tenant(name), name, request, named, read_version, &etag)?;
+                let tenant = placement.tenant(name);
+                check_forced(tenant, name, request, named, read_version, &etag)
+                    .map_err(|why| own_failure(tenant, request, named).unwrap_or(why))?;
                 Expected::Corrupt(etag)
             }
             Err(Obstacle::Corrupt { why, .. }) => {
@@ -157,6 +159,18 @@ fn earlier_job(
     let is_same = |job: &&Job| job.request == *request && job.expected == *named;
     let job = running.into_iter().chain(succeeded.map(|it| &it.job)).find(is_same)?;
     Some(Decision::WaitFor(job.id))
+}
+
+/// Why the last job has failed for good, if a request repeats it. A forced job's own attach changes the
+/// ETag that its repeat names.
+fn own_failure(
+    tenant: Option<&Tenant>,
+    request: &Request,
+    named: Option<&Expected>,
+) -> Option<Error> {
+    let last = tenant?.finished_job()?;
+    let is_same = last.job.request == *request && Some(&last.job.expected) == named;
+    last.result.clone().err().filter(|why| is_same && !why.code.is_retryable())
 }
 
 /// A read looks only at the root, so it misses damage to the chunks that an attach has found.

@@ -76,7 +76,8 @@ impl Lifecycle {
         mismatch: impl Fn(&TenantState) -> Option<String>,
     ) -> Result<Created, Error> {
         let version = named.unwrap_or(0);
-        let source = if let Request::Branch(source) = &request { Some(source) } else { None };
+        let source =
+            if let Request::Branch { source, .. } = &request { Some(source) } else { None };
         let must_name = |version| {
             let ticket =
                 self.ledger.without_waiting(|it| it.tickets.present(Ticketed::Creation(name)))?;
@@ -114,7 +115,8 @@ impl Lifecycle {
                     return Ok(Some(Step::NeedsTicket));
                 }
                 let creation = placement.create(name, &request, server, version, Instant::now())?;
-                if let (true, Some(job), Request::Branch(source)) = (was_vacant, creation, &request)
+                if let (true, Some(job), Request::Branch { source, .. }) =
+                    (was_vacant, creation, &request)
                 {
                     self.arrange_loans(name.clone(), job, source.clone());
                 }

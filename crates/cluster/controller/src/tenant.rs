@@ -324,7 +324,7 @@ impl Tenant {
         let TenantState::Fencing { takeover, head, .. } = &self.state else { return false };
         takeover.loan.is_none()
             && head.incarnation.is_none()
-            && self.job().is_some_and(|job| matches!(job.request, Request::Branch(_)))
+            && self.job().is_some_and(|job| matches!(job.request, Request::Branch { .. }))
     }
 
     pub(crate) fn finished_job(&self) -> Option<&FinishedJob> {

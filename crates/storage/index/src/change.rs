@@ -42,6 +42,8 @@ pub enum TenantChange {
         loan: Receipt,
         /// The branch point.
         lsn: Lsn,
+        /// The request named no position, so the loan's end will do if `lsn` has expired.
+        is_at_end: bool,
     },
     /// Makes an earlier state of a live tenant its new incarnation, and copies nothing.
     Rewind {
@@ -217,8 +219,8 @@ impl Attached {
         let mut names_used = 0;
         let (mut header, map) = match change {
             TenantChange::Create(settings) => (self.created(settings), LayerMap::default()),
-            TenantChange::Branch { parent, loan, lsn } => {
-                self.branched(&parent, loan, lsn, budget, &mut names_used).await?
+            TenantChange::Branch { parent, loan, lsn, is_at_end } => {
+                self.branched(&parent, loan, lsn, is_at_end, budget, &mut names_used).await?
             }
             TenantChange::Rewind { to, grace } => {
                 self.rewound(to, grace, budget, &mut names_used).await?

@@ -59,6 +59,11 @@ impl Header {
         Ok(())
     }
 
+    /// For a position that was the log's end a moment ago, and that the horizon may have passed since.
+    pub fn or_end_if_expired(&self, lsn: Lsn) -> Lsn {
+        if lsn < self.horizon { self.durable().lsn } else { lsn }
+    }
+
     /// What the last restore of this tenant retired. An earlier tenant of the name does not count.
     fn last_replaced(&self) -> Result<&Retired, Error> {
         let is_own = |it: &&Retired| {
@@ -77,6 +82,7 @@ impl Attached {
         parent: &TenantName,
         loan: Receipt,
         lsn: Lsn,
+        is_at_end: bool,
         budget: Option<IndexBudget<'_>>,
         names_used: &mut u64,
     ) -> Result<(Header, LayerMap), ChangeError> {
@@ -93,6 +99,7 @@ impl Attached {
         if root.header.state != IndexState::Live || !root.header.borrowers.contains(&borrower) {
             return Err(lapsed().into());
         }
+        let lsn = if is_at_end { root.header.or_end_if_expired(lsn) } else { lsn };
         root.header.check_covers(lsn)?;
         self.reserve_instead(budget, root.memory_bytes())?;
         let lent = loop {

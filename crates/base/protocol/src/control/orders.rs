@@ -162,6 +162,8 @@ pub enum Change {
         loan: Receipt,
         /// The branch point.
         lsn: Lsn,
+        /// The request named no position, so the loan's end will do if `lsn` has expired.
+        is_at_end: bool,
     },
     /// Commits a released tombstone (R1).
     Delete {

@@ -161,6 +161,13 @@ impl Precondition {
     }
 }
 
+/// The query of `POST /v1/tenants/T/pin`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct PinQuery {
+    /// A random number. A repeat that names it gets the same pin from the same owner.
+    pub nonce: Option<u64>,
+}
+
 /// An index that is kept for a backup, with all that it names. It is the answer to
 /// `POST /v1/tenants/T/pin`, and the body of `POST /v1/tenants/T/unpin`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

@@ -24,7 +24,7 @@ pub(crate) struct Job {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Request {
     Create(TenantSettings),
-    Branch(BranchSource),
+    Branch { source: BranchSource, is_at_end: bool },
     Delete { incarnation: Option<Incarnation>, purge: bool, force: bool },
     Undelete { index: Option<u64> },
     Restore { source: RestoreSource, force: bool },
@@ -96,7 +96,7 @@ impl Job {
     }
 
     pub(crate) fn is_creation(&self) -> bool {
-        matches!(self.request, Request::Create(_) | Request::Branch(_))
+        matches!(self.request, Request::Create(_) | Request::Branch { .. })
     }
 }
 
@@ -109,7 +109,7 @@ impl Request {
     pub(crate) fn activity(&self) -> &'static str {
         match self {
             Request::Create(_) => "creating",
-            Request::Branch(_) => "branching",
+            Request::Branch { .. } => "branching",
             Request::Delete { .. } => "deleting",
             Request::Undelete { .. } => "undeleting",
             Request::Restore { .. } => "restoring",
@@ -138,14 +138,17 @@ impl Request {
             is_current.clone()?;
         }
         let change = match (self, live) {
-            (Request::Create(_) | Request::Branch(_) | Request::Undelete { .. }, Some(_)) => {
+            (Request::Create(_) | Request::Branch { .. } | Request::Undelete { .. }, Some(_)) => {
                 return Err(Error::conflict(format!("tenant {name} exists")));
             }
             (&Request::Create(settings), None) => Change::Create(settings),
-            (Request::Branch(BranchSource { tenant, lsn, .. }), None) => {
+            (
+                &Request::Branch { source: BranchSource { ref tenant, lsn, .. }, is_at_end },
+                None,
+            ) => {
                 let loan =
                     loan.ok_or_else(|| Error::unavailable(format!("{tenant} has not lent")))?;
-                Change::Branch { parent: tenant.clone(), loan, lsn: *lsn }
+                Change::Branch { parent: tenant.clone(), loan, lsn, is_at_end }
             }
             (&Request::Undelete { index }, None) => {
                 let fitting = kept

@@ -17,8 +17,8 @@ use tidewell_auth::{Grant, Scope, Subject, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, Lock, LsnAt, LsnAtQuery,
-    MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon,
-    TargetQuery, TenantState, TenantUsage, VersionQuery,
+    MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery, PageQuery, PinQuery, PinnedIndex,
+    RaiseHorizon, TargetQuery, TenantState, TenantUsage, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -258,9 +258,10 @@ pub async fn sweep(asked: Asked) -> Answer {
     asked.run(async |tenant, _| tenant.sweep().await.map(|_| None)).await
 }
 
-pub async fn pin(asked: Asked) -> Result<Json<PinnedIndex>, Refusal> {
+pub async fn pin(asked: Asked, uri: Uri) -> Result<Json<PinnedIndex>, Refusal> {
+    let PinQuery { nonce } = query(&uri)?;
     let (tenant, wait) = asked.find_with_wait(DEFAULT_WRITE_WAIT_MS).await?;
-    Ok(Json(PinnedIndex { index: committed(wait, tenant.pin()).await? }))
+    Ok(Json(PinnedIndex { index: committed(wait, tenant.pin(nonce)).await? }))
 }
 
 pub async fn unpin(asked: Asked, body: Body) -> Answer {

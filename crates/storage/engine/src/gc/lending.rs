@@ -29,7 +29,9 @@ impl Tenant {
             return Err(Error::invalid(format!("the log of {name} ends at {end}, before {lsn}")));
         }
         flush_through(&self.0, lsn, Instant::now() + wait).await?;
-        self.index().header().check_covers(lsn).map(|()| lsn)
+        let index = self.index();
+        let lsn = if point == Point::Newest { index.header().or_end_if_expired(lsn) } else { lsn };
+        index.header().check_covers(lsn).map(|()| lsn)
     }
 
     /// Lists the branch that this generation of `child` is to make as a borrower, and returns the

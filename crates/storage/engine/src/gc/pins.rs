@@ -16,16 +16,24 @@ use crate::tenant::Tenant;
 const PIN_LIFE: Duration = Duration::from_hours(24);
 
 impl Tenant {
-    /// Keeps the present index and all that it names, and returns the number of that index.
-    pub async fn pin(&self) -> Result<u64, Error> {
+    /// Keeps the present index and all that it names, and returns the number of that index. A call with
+    /// the `nonce` of an earlier one gets that call's pin, while it lasts.
+    pub async fn pin(&self, nonce: Option<u64>) -> Result<u64, Error> {
         let pin = async move |attachment: Arc<Attachment>| {
             let mut committer = attachment.writer.committer.lock().await;
+            let pins = &attachment.writer.pins;
+            pins.lock().retain(|&(_, number)| committer.index().header().has_pin(number));
+            if let Some(&(_, number)) = pins.lock().iter().find(|(it, _)| Some(*it) == nonce) {
+                return Ok(number);
+            }
             if !committer.index().header().has_room_for_pin() {
                 return Err(Error::conflict(TooManyRetired));
             }
             let edit = Edit { retire_for: Some(PIN_LIFE), ..Edit::default() };
             attachment.commit_with(&mut committer, edit, || ()).await?;
-            Ok(committer.index().number() - 1)
+            let number = committer.index().number() - 1;
+            pins.lock().extend(nonce.map(|nonce| (nonce, number)));
+            Ok(number)
         };
         self.0.spawn(pin).await
     }

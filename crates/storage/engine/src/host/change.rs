@@ -40,8 +40,8 @@ impl Host {
     async fn prepare(&self, header: &Header, order: &Commit) -> Result<TenantChange, Error> {
         Ok(match &order.change {
             Change::Create(settings) => TenantChange::Create(*settings),
-            Change::Branch { parent, loan, lsn } => {
-                TenantChange::Branch { parent: parent.clone(), loan: *loan, lsn: *lsn }
+            &Change::Branch { ref parent, loan, lsn, is_at_end } => {
+                TenantChange::Branch { parent: parent.clone(), loan, lsn, is_at_end }
             }
             Change::Restore { source, grace_ms } if let Some(to) = as_rewind(source) => {
                 TenantChange::Rewind { to, grace: Some(Duration::from_millis(*grace_ms)) }

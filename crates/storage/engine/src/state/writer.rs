@@ -39,6 +39,8 @@ pub struct Writer {
     pub deferred_edit: Mutex<Option<Box<Edit>>>,
     pub write_lock: WriteLock,
     pub names: Names,
+    /// The pins that this attachment has made: each request's nonce, and the index that it got.
+    pub pins: Mutex<Vec<(u64, u64)>>,
     pub sweeper: Sweeper,
     pub lease: Arc<Lease>,
     pub head_checker: HeadChecker,
@@ -83,6 +85,7 @@ impl Writer {
             deferred_edit: Mutex::default(),
             write_lock: WriteLock::default(),
             names: committer.names(),
+            pins: Mutex::default(),
             sweeper: committer.sweeper(),
             head_checker: committer.head_checker(),
             committer: tokio::sync::Mutex::new(committer),

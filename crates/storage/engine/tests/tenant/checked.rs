@@ -74,7 +74,10 @@ impl Checked {
         let attached = attach(&server.store, &name, Generation(1), options).await.unwrap();
         let loan = self.tenant.lend(name.clone(), Generation(1)).await.unwrap();
         let parent = self.tenant.namespace().tenant.clone();
-        attached.change(TenantChange::Branch { parent, loan, lsn }, None).await.unwrap();
+        attached
+            .change(TenantChange::Branch { parent, loan, lsn, is_at_end: false }, None)
+            .await
+            .unwrap();
         let tenant = server.host.attach_alone(name, Generation(2), None).await.unwrap();
         Checked { tenant, ..self.reader() }
     }

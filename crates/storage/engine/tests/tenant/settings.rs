@@ -95,9 +95,9 @@ fn a_failed_sweep_delays_neither_the_next_expiry_nor_its_sweep() {
         checked.fill(0..4).await;
         checked.flush().await;
         let key = checked.tenant.layers()[0].layer.key();
-        checked.tenant.pin().await.unwrap();
+        checked.tenant.pin(None).await.unwrap();
         sleep(5 * MINUTE).await;
-        checked.tenant.pin().await.unwrap();
+        checked.tenant.pin(None).await.unwrap();
         checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
         checked.compact().await;
         let pass_minutes = async |minutes| {

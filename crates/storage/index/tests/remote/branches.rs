@@ -67,7 +67,12 @@ async fn lend(parent: &mut Owner, child: &Attached, lsn: u64) -> TenantChange {
         Borrower { lender: lender.clone(), child: Arc::new(Namespace { tenant, created }) };
     write_borrower_key(&parent.store, &borrower).await;
     parent.commit(Edit { lend: Some(Box::new(borrower)), ..Edit::default() }).await.unwrap();
-    TenantChange::Branch { parent: lender.tenant.clone(), loan: parent.receipt(), lsn: Lsn(lsn) }
+    TenantChange::Branch {
+        parent: lender.tenant.clone(),
+        loan: parent.receipt(),
+        lsn: Lsn(lsn),
+        is_at_end: false,
+    }
 }
 
 pub async fn branch(bucket: &Arc<TestBucket>, parent: &mut Owner, child: &str, lsn: u64) -> Owner {

@@ -2,7 +2,7 @@
 
 use reqwest::redirect::Policy;
 use serde_json::{Value, json};
-use tidewell_emulator::Faults;
+use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::{Duty, Point};
 use tidewell_types::{ErrorCode, Lsn, ServerId};
@@ -117,4 +117,31 @@ async fn a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redir
     let answer = post(redirect.headers()["location"].to_str().unwrap()).await.unwrap();
     let state: Value = answer.json().await.unwrap();
     assert_eq!(state["source"]["lsn"], end.0, "{state}");
+}
+
+#[tokio::test]
+async fn so_it_is_if_the_horizon_rises_before_the_parent_lends() {
+    let rig = Rig::start(1).await;
+    let mut parent = rig.create("parent", 0).await;
+    let curl = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (name, has_position) in [("shop", false), ("inn", true)] {
+        let lsn = Some(parent.save(3).await.lsn).filter(|_| has_position);
+        let attach = Hold::before(Method::Put, format!("index/{name}/"));
+        let attach = rig.store().hold(attach).await.unwrap();
+        let branch = curl.post(format!("{}/v1/tenants/{name}/branch", rig.cluster.url()));
+        let (answer, end) =
+            tokio::join!(branch.json(&json!({"parent": "parent", "lsn": lsn})).send(), async {
+                rig.store().wait_until_held(attach, 1).await.unwrap();
+                let end = parent.save(3).await.lsn;
+                parent.tenant.raise_horizon(end).await.unwrap();
+                rig.store().release(attach).await.unwrap();
+                end
+            });
+        let state: Value = answer.unwrap().json().await.unwrap();
+        if has_position {
+            assert_eq!(state["code"], "below_horizon", "{state}");
+        } else {
+            assert_eq!(state["source"]["lsn"], end.0, "{state}");
+        }
+    }
 }

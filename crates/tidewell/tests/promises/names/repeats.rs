@@ -307,9 +307,7 @@ async fn a_branch_is_not_refused_for_good_while_an_attempt_can_still_make_it() {
     assert_eq!(refusal(branch().await), ErrorCode::NoSuchTenant);
 }
 
-/// An open bug: see `journal/bugs/a-repeated-pin-made-another.md`.
 #[tokio::test]
-#[should_panic(expected = "a second pin")]
 async fn a_pin_whose_answer_is_lost_is_made_once() {
     let (rig, relay) = with_relayed_server().await;
     let shop = rig.create("shop", 0).await.tenant;

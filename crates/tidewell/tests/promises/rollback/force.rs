@@ -72,6 +72,27 @@ async fn a_forced_restore_whose_layers_are_removed_while_it_runs_does_not_stay_i
 }
 
 #[tokio::test]
+async fn the_repeat_of_a_forced_restore_that_has_failed_is_told_the_cause() {
+    let (rig, _shop, earlier) = scene(1).await;
+    restart_with(&rig, &earlier).await;
+    let (store, http) = (rig.store(), reqwest::Client::builder().no_proxy().build().unwrap());
+    let body = json!({"from": "index:newest", "force": true});
+    let asked = http.post(rig.cluster.url() + "/v1/tenants/shop/restore").json(&body);
+    let attach = store.hold(Hold::before(Method::Put, "index/")).await.unwrap();
+    let (first, ()) = tokio::join!(asked.send(), async {
+        store.wait_until_held(attach, 1).await.unwrap();
+        nothing_under("objects/").set_back(&rig).await;
+        store.release(attach).await.unwrap();
+    });
+    let first = first.unwrap();
+    let repeat = http.post(first.url().clone()).json(&body).send().await.unwrap();
+    for answer in [first, repeat] {
+        let refusal = answer.text().await.unwrap();
+        assert!(refusal.contains(r#""corrupt""#) && refusal.contains("missing"), "{refusal}");
+    }
+}
+
+#[tokio::test]
 async fn a_forced_restore_that_ended_with_its_leader_is_not_carried_out_by_its_attach() {
     let (rig, _shop, earlier) = scene(1).await;
     restart_with(&rig, &earlier).await;

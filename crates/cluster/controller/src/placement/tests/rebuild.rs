@@ -345,7 +345,7 @@ fn a_branch_whose_name_turns_out_to_have_a_tenant_asks_for_no_loan() {
     world.restore(Records { tenants: Vec::new(), ..world.records() });
     world.reconnect(1);
     let source = BranchSource { tenant: name("parent"), incarnation: Incarnation(1), lsn: Lsn(0) };
-    let branch = Request::Branch(source);
+    let branch = Request::Branch { source, is_at_end: false };
     world.placement.create(&a(), &branch, Some(ServerId(1)), 0, world.now).unwrap();
     world.answer(&a(), Some(Outcome::Contended));
     while world.next_call(&a()).is_some() {

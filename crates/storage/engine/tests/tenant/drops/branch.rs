@@ -19,7 +19,7 @@ async fn after_dropping(pages: u64) -> (f64, f64) {
     let options = AttachOptions::default();
     let attached = attach(&server.store, &name, Generation(1), options).await.unwrap();
     let loan = parent.tenant.lend(name.clone(), Generation(1)).await.unwrap();
-    let change = TenantChange::Branch { parent: "a".parse().unwrap(), loan, lsn };
+    let change = TenantChange::Branch { parent: "a".parse().unwrap(), loan, lsn, is_at_end: false };
     attached.change(change, None).await.unwrap();
     let branch = server.host.attach_alone(name.clone(), Generation(2), None).await.unwrap();
     let bytes = branch.index().map().bytes() as f64;
