@@ -159,7 +159,7 @@ impl Tenant {
         for wait in [SERVING_LEASE_WAIT, Duration::ZERO] {
             let now = Instant::now();
             let deadline = now + (wait + SLOW_CALL).max(self.context.deadline);
-            let timing = Timing { began: now, started: now, wait, deadline };
+            let timing = Timing { began: now, started: now, wait, deadline, was_overloaded: false };
             let watch = Operation::Watch { durable_above: Lsn(lsn.0.saturating_sub(1)) };
             let marks = ask_for_marks(&self, &owner, watch, timing).await?;
             self.accept(&owner, generation)?;
