@@ -4,9 +4,9 @@ use std::borrow::Borrow;
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::Error;
@@ -174,10 +174,12 @@ impl fmt::Display for Mark {
 }
 
 /// A name that matches `[a-z0-9][a-z0-9_-]{0,62}`, and so is safe in paths, keys and URLs.
+///
+/// Every request has one. Up to 23 bytes are stored inline, and take no allocation and no load from memory.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String")]
 #[schema(value_type = String, pattern = "^[a-z0-9][a-z0-9_-]{0,62}$")]
-pub struct TenantName(Arc<str>);
+pub struct TenantName(SmolStr);
 
 impl TenantName {
     /// The name as text.
