@@ -50,6 +50,12 @@ impl Entry {
         self.older.is_some()
     }
 
+    /// Where the list of its older spans is, if it has one. Every walk needs that list's length.
+    #[inline]
+    pub fn older_spans(&self) -> Option<&VecDeque<Span>> {
+        self.older.as_deref()
+    }
+
     /// Spans are numbered from the oldest.
     #[inline]
     pub fn span(&self, index: usize) -> &Span {

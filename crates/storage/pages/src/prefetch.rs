@@ -11,15 +11,15 @@ use crate::leaf::LeafNo;
 use crate::pool::entry_in;
 use crate::table::PageTable;
 
-/// The processor follows a stream by itself once it has seen this much of it.
-const BASE_HINT_BYTES: usize = 256;
-
 /// Hints at the bases and tails that reads of these pages at these LSNs will copy.
+///
+/// The processor would follow a base by itself only if that were read in order, and its checksum reads
+/// four parts at once.
 pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a PageTable, PageNo, Lsn)> + Clone) {
     prefetch(pages, |entry, lsn, batch| {
+        entry.older_spans().inspect(|&older| batch.add(older));
         if lsn >= entry.newest.start {
-            let base = entry.newest.base.as_ref();
-            base.inspect(|base| batch.add_at(base.0.as_ptr().addr(), BASE_HINT_BYTES));
+            entry.newest.base.as_ref().inspect(|base| batch.add(&base.0[..]));
             entry.newest.tail.as_deref().inspect(|&tail| batch.add(tail));
         }
     });
