@@ -1,5 +1,7 @@
 # Submitting disk reads from the read thread's own core
 
+A large server has since [gone back to a shared submitter](packing-connections.md#what-was-kept).
+
 ## The problem
 
 With the page table, half of the soak took 2.06 cores of read threads and 0.29 of submitters. That is 16 µs a page, against

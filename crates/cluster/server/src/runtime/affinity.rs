@@ -3,7 +3,8 @@
 //! Left to itself, the kernel wakes a thread on a core that another is using, and may leave it waiting
 //! there until the next tick. So the cores are divided once, and no thread ever leaves its pool:
 //!
-//! - Nine in 16 of the cores have one read thread each, with the thread that submits its reads of the disk.
+//! - Half of the cores have one read thread each.
+//! - On a large server, each eight of those share a core whose thread submits their reads of the disk.
 //! - The rest belong to the log. Ingest has a thread on most of them, and upkeep takes what it leaves.
 //!
 //! An overload of reads therefore cannot make the log pile up, and a backlog of upkeep cannot delay a hit.
@@ -23,6 +24,8 @@ const BACKGROUND_NICENESS: i32 = 6;
 const SHORT_TURN: Duration = Duration::from_micros(100);
 /// So the threads that carry out reads of the disk preempt ingest, and ingest preempts the background.
 const INGEST_TURN: Duration = Duration::from_millis(1);
+/// So many read threads share a submitter.
+const READERS_PER_SUBMITTER: usize = 8;
 
 /// How one thread is to be scheduled.
 #[derive(Clone, Debug)]
@@ -36,6 +39,7 @@ pub struct ThreadAffinity {
 /// An affinity for each thread.
 pub struct AffinityPlan {
     pub readers: Vec<ThreadAffinity>,
+    pub submitters: Vec<ThreadAffinity>,
     pub http: Vec<ThreadAffinity>,
     pub ingest: Vec<ThreadAffinity>,
     pub background: Vec<ThreadAffinity>,
@@ -62,14 +66,16 @@ impl AffinityPlan {
             priority: priority + niceness,
             turn,
         };
-        let readers =
-            if is_tied { usable - 7 * (usable + 1) / 16 } else { (3 * usable).div_ceil(4) };
-        let (for_reads, for_log) = cores.split_at(readers.min(cores.len()));
+        let readers = if is_tied { usable.div_ceil(2) } else { (3 * usable).div_ceil(4) };
+        let (for_reads, rest) = cores.split_at(readers.min(cores.len()));
+        let submitters = if is_tied { (readers + 2) / READERS_PER_SUBMITTER } else { 0 };
+        let (for_submitters, for_log) = rest.split_at(submitters);
         let ingest = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
         let background = if is_tied { for_log.len() } else { usable };
         let reader = |own| affinity(own, READER_NICENESS, SHORT_TURN);
         AffinityPlan {
             readers: for_reads.chunks(1).map(reader).collect(),
+            submitters: for_submitters.chunks(1).map(reader).collect(),
             http: vec![reader(for_reads); usable.div_ceil(4)],
             ingest: cores.rchunks(1).take(ingest).map(|it| affinity(it, 0, INGEST_TURN)).collect(),
             background: vec![
@@ -126,7 +132,12 @@ mod tests {
         for count in 4..=128 {
             let plan = AffinityPlan::on(&Vec::from_iter(0..count), count, true, 0);
             let log = &plan.background[0].cores;
-            let mut all = [cores_of(&plan.readers).concat(), log.clone()].concat();
+            let mut all = [
+                cores_of(&plan.readers).concat(),
+                cores_of(&plan.submitters).concat(),
+                log.clone(),
+            ]
+            .concat();
             all.sort_unstable();
             assert_eq!(all, Vec::from_iter(0..count));
             let others = plan.ingest.iter().chain([&plan.memory, &plan.disk]);

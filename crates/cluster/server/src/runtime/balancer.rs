@@ -1,137 +1,188 @@
-//! Measures how busy each read thread is, and decides when a connection moves to another.
+//! Keeps busy connections on the fewest read threads that answer them promptly, as Shenango does with cores.
 //!
-//! A connection stays on one thread, so that a read wakes no other thread. But one compute's
-//! connection can carry a thousand times the load of the next. So connections leave a busy thread,
-//! one at a time, for as long as that evens the load out. In the end the busiest connection has a
-//! thread nearly to itself. This is the only way in which reads move between threads.
+//! A connection stays on one thread, so that a read wakes no other thread. A thread serves its
+//! connections in *rounds*, and each turn in a round pays for a receive and a send, however many reads
+//! it has. With time to spare, a thread only makes more and smaller rounds, and sleeps between them. So
+//! eight threads can take half as much time again as four take for the same reads.
 //!
-//! Nothing leaves a thread that is not busy, because waking more threads costs more processor time.
+//! For the same reason, the time that a connection takes says little of what it needs. Its *demand* is
+//! the share of a thread that it would take with one turn in each [`ROUND`]. Demands add up, and a thread
+//! whose demands are under 1 gets round its connections in that time.
+//!
+//! - A busy connection moves down to the first thread that has room for it.
+//! - Connections leave a full thread for the idlest, one at a time, for as long as that evens the load
+//!   out. In the end the busiest connection has a thread nearly to itself.
+//! - A thread that has been behind for a few milliseconds is full at once, whatever its average says.
+//! - A *light* connection has one read in a turn wherever it is, and would only wait among busy ones.
+//!   It never moves down, and leaves a thread that is half full.
+//!
+//! A thread also has only so many places for reads of the disk, so a demand has a second part for those.
 
-use std::ops::Range;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_cache::DISK_READS_PER_THREAD;
 use tokio::time::Instant;
 
+/// How long a read may wait for its connection's turn, to save processor time.
+const ROUND: Duration = Duration::from_micros(150);
 /// The time constant of the moving averages.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
-/// A thread is busy if its connections' turns take this share of its time. Waking up and polling
-/// for events come on top of that.
-const BUSY: f32 = 0.5;
-/// A move must lower the greater of the two loads by this share, or chance would keep them moving.
-const LEAST_GAIN: f32 = 0.1;
-/// A thread compares itself with the others no more often than this.
-const COMPARISON_PERIOD: Duration = Duration::from_micros(500);
+/// The turns of a thread that never sleeps take at least this share of its time. The rest goes to polling.
+const SATURATED: f32 = 0.9;
+/// Such a thread builds up this [backlog](State::backlog) in 10 ms, or sooner if its turns are long.
+const BACKLOG_LIMIT: Duration = Duration::from_millis(1);
+/// A move away from a full thread must lower the greater demand by this share, or chance would keep
+/// connections moving. One that needs less than this of a thread is light.
+const MARGIN: f32 = 0.1;
 
-/// The share of one core that a thread or a connection has used lately, as an exponentially
-/// weighted moving average.
+/// What one turn of a connection took.
+pub struct TurnCost {
+    pub began: Instant,
+    pub ended: Instant,
+    /// The part that went to requests, and not to the socket.
+    pub work: Duration,
+    /// How many of its reads wait for storage afterwards.
+    pub storage_reads: usize,
+}
+
+/// The shares of a thread's time and of its places for reads of the disk that have been needed lately,
+/// as exponentially weighted moving averages.
 #[derive(Clone, Copy)]
-pub struct BusyShare {
-    share: f32,
+struct Demand {
+    time: f32,
+    disk: f32,
     as_of: Instant,
 }
 
-impl BusyShare {
-    pub fn idle(now: Instant) -> BusyShare {
-        BusyShare { share: 0.0, as_of: now }
+impl Demand {
+    fn none(now: Instant) -> Demand {
+        Demand { time: 0.0, disk: 0.0, as_of: now }
     }
 
-    fn at(self, now: Instant) -> f32 {
+    fn at(self, now: Instant) -> Demand {
         let age = now.saturating_duration_since(self.as_of);
-        self.share * (-age.div_duration_f32(AVERAGE_OVER)).exp()
+        let kept = (-age.div_duration_f32(AVERAGE_OVER)).exp();
+        Demand { time: self.time * kept, disk: self.disk * kept, as_of: now.max(self.as_of) }
     }
 
-    fn add(&mut self, now: Instant, share: f32) {
-        *self = BusyShare { share: (self.at(now) + share).max(0.0), as_of: now };
+    fn most(self) -> f32 {
+        self.time.max(self.disk)
+    }
+
+    fn plus(self, times: f32, other: Demand) -> Demand {
+        let Demand { time, disk, as_of } = self.at(other.as_of);
+        let (time, disk) = (time + times * other.time, disk + times * other.disk);
+        Demand { time: time.max(0.0), disk: disk.max(0.0), as_of }
     }
 }
 
-/// How busy one thread is, and when it last compared itself with the others.
+/// What one connection needs.
+pub struct ConnectionLoad {
+    demand: Demand,
+    /// How many of its reads have waited for storage since its last turn.
+    storage_reads: usize,
+    /// When it came to its thread.
+    arrived: Instant,
+}
+
+impl ConnectionLoad {
+    pub fn new(now: Instant) -> ConnectionLoad {
+        ConnectionLoad { demand: Demand::none(now), storage_reads: 0, arrived: now }
+    }
+}
+
+/// What the connections of one thread need.
 #[repr(align(128))]
-pub struct ThreadLoad {
-    state: Mutex<(BusyShare, Instant)>,
+pub struct ThreadLoad(Mutex<State>);
+
+struct State {
+    demand: Demand,
+    /// The work that would be queued at a thread that is only [`SATURATED`] times as fast.
+    backlog: Duration,
+    compared_at: Instant,
 }
 
 impl ThreadLoad {
     pub fn new(now: Instant) -> ThreadLoad {
-        ThreadLoad { state: Mutex::new((BusyShare::idle(now), now)) }
+        let (demand, backlog) = (Demand::none(now), Duration::ZERO);
+        ThreadLoad(Mutex::new(State { demand, backlog, compared_at: now }))
     }
 
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
-    /// the position in `all` of its new thread, to which its load has already been transferred.
-    pub fn record_turn<'a, All: Iterator<Item = &'a ThreadLoad>>(
+    /// the position in `all` of its new thread, to which its demand has already been transferred.
+    pub fn record_turn<'a>(
         &self,
-        connection: &mut BusyShare,
-        Range { start, end: now }: Range<Instant>,
-        all: impl FnOnce() -> All,
+        connection: &mut ConnectionLoad,
+        turn: TurnCost,
+        all: impl Iterator<Item = &'a ThreadLoad>,
     ) -> Option<usize> {
-        let share = (now - start).div_duration_f32(AVERAGE_OVER);
-        connection.add(now, share);
-        let own = {
-            let (busy, compared_at) = &mut *self.state.lock();
-            busy.add(now, share);
-            if busy.share < BUSY || now < *compared_at + COMPARISON_PERIOD {
-                return None;
-            }
-            *compared_at = now;
-            busy.share
-        };
+        let own = self.count(connection, &turn)?;
+        let (now, moving) = (turn.ended, connection.demand);
         // Another thread may be descheduled while it holds its lock, and is then no place to go.
-        let share_of =
-            |(at, load): (_, &'a Self)| Some((load.state.try_lock()?.0.at(now), at, load));
-        let others = all().enumerate().filter_map(share_of);
-        let (idlest, at, other) = others.min_by(|a, b| a.0.total_cmp(&b.0))?;
-        if idlest + connection.share >= own * (1.0 - LEAST_GAIN) {
+        let joined = |(at, load): (usize, &'a Self)| {
+            Some((at, load, load.0.try_lock()?.demand.at(now).plus(1.0, moving)))
+        };
+        let all = all.enumerate();
+        let is_light = moving.time < MARGIN;
+        let limit = if is_light { 0.5 } else { 1.0 };
+        let (at, other, _) = if own.most() > limit {
+            let part = |it: &Demand| if own.time > limit { it.time } else { it.most() };
+            let idlest = all.filter_map(joined).min_by(|a, b| part(&a.2).total_cmp(&part(&b.2)))?;
+            (part(&idlest.2) < part(&own) * (1.0 - MARGIN)).then_some(idlest)?
+        } else if !is_light && now > connection.arrived + 2 * AVERAGE_OVER {
+            // By now its average is true. No margin is needed, since fuller turns cost less for each read.
+            let mut lower =
+                all.take_while(|&(_, load)| !std::ptr::eq(load, self)).filter_map(joined);
+            lower.find(|(.., demand)| demand.most() < 1.0)?
+        } else {
+            return None;
+        };
+        other.0.try_lock()?.add(1.0, moving);
+        self.0.lock().add(-1.0, moving);
+        connection.arrived = now;
+        Some(at)
+    }
+
+    /// Returns the thread's demand, if it is time to compare that with the others'.
+    fn count(&self, connection: &mut ConnectionLoad, turn: &TurnCost) -> Option<Demand> {
+        let now = turn.ended;
+        let interval = now.saturating_duration_since(connection.demand.as_of);
+        let for_socket = (now - turn.began).saturating_sub(turn.work);
+        let needed = turn.work + for_socket.mul_f32(interval.div_duration_f32(ROUND).min(1.0));
+        let waited = std::mem::replace(&mut connection.storage_reads, turn.storage_reads);
+        // Half of the places are left for bursts.
+        let places = waited as f32 / (DISK_READS_PER_THREAD / 2) as f32;
+        let disk = places * interval.div_duration_f32(AVERAGE_OVER).min(1.0);
+        let added = Demand { time: needed.div_duration_f32(AVERAGE_OVER), disk, as_of: now };
+        connection.demand = connection.demand.plus(1.0, added);
+
+        let state = &mut *self.0.lock();
+        let served = now.saturating_duration_since(state.demand.as_of).mul_f32(SATURATED);
+        // A long turn shows a long queue. One alone may have been the host's fault.
+        let excess = turn.work.saturating_sub(ROUND).min(BACKLOG_LIMIT / 3);
+        state.backlog = (state.backlog + needed + excess).saturating_sub(served);
+        state.add(1.0, added);
+        if state.backlog > BACKLOG_LIMIT {
+            // The averages lag, so this turn must tell what the connection needs.
+            let lately = needed.div_duration_f32(interval.max(ROUND)).min(1.0);
+            let rise = (lately - connection.demand.time).max(0.0);
+            connection.demand.time += rise;
+            state.demand.time = (state.demand.time + rise).max(1.0 + MARGIN);
+            state.backlog = Duration::ZERO;
+        } else if now < state.compared_at + 3 * ROUND {
             return None;
         }
-        other.state.try_lock()?.0.add(now, connection.share);
-        self.state.lock().0.add(now, -connection.share);
-        Some(at)
+        state.compared_at = now;
+        Some(state.demand)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TURN: Duration = Duration::from_micros(15);
-
-    /// Runs connections with these rates on four threads for three seconds, dealt out in turn.
-    /// Returns the threads' rates at the end, and how many moves there were in the last second.
-    fn settle(rates: &[u32]) -> ([u32; 4], u32) {
-        let (began, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
-        let loads = [began; 4].map(ThreadLoad::new);
-        let mut connections =
-            Vec::from_iter((0..rates.len()).map(|at| (at % loads.len(), BusyShare::idle(began))));
-        let (mut moves, total) = (0, rates.iter().sum::<u32>());
-        let ends = Vec::from_iter(
-            rates.iter().scan(0, |sum, rate| Some(*sum + rate).inspect(|&it| *sum = it)),
-        );
-        for request in 0..3 * total {
-            let now = began + Duration::from_secs(request.into()) / total;
-            let lot = random.u32(..total);
-            let (thread, busy) = &mut connections[ends.partition_point(|&end| end <= lot)];
-            if let Some(other) = loads[*thread].record_turn(busy, now..now + TURN, || loads.iter())
-            {
-                (*thread, moves) = (other, moves + u32::from(request > 2 * total));
-            }
-        }
-        let mut threads = [0; 4];
-        connections.iter().zip(rates).for_each(|((thread, _), rate)| threads[*thread] += rate);
-        (threads, moves)
-    }
-
-    #[test]
-    fn small_connections_leave_the_thread_of_a_large_one_and_then_stay_put() {
-        let mut rates = vec![100; 1000];
-        (rates[0], rates[4]) = (45_000, 20_000);
-        let (threads, moves) = settle(&rates);
-        assert!(threads.iter().all(|&rate| rate < 48_000), "{threads:?}");
-        assert!(moves < 30, "{moves}");
-    }
-
-    #[test]
-    fn nothing_moves_while_no_thread_is_busy() {
-        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000]), ([20_000, 10, 10, 10], 0));
+impl State {
+    fn add(&mut self, times: f32, demand: Demand) {
+        self.demand = self.demand.plus(times, demand);
     }
 }

@@ -1,13 +1,12 @@
 //! The server's kinds of threads, which keep a read from ever queueing behind other work.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use tidewell_cache::serve_disk_reads;
+use tidewell_cache::{Submitter, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Mutex;
@@ -15,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
-use crate::runtime::balancer::{BusyShare, ThreadLoad};
+use crate::runtime::balancer::{ConnectionLoad, ThreadLoad, TurnCost};
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
@@ -68,7 +67,7 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, http, ingest, background, memory, disk } =
+        let AffinityPlan { readers, submitters, http, ingest, background, memory, disk } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
@@ -81,7 +80,10 @@ impl Threads {
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let readers = readers.map(|own| reader(own, disk.clone(), &stop));
+        let submitters = submitters.into_iter().map(|own| Submitter::start(move || own.apply()));
+        let submitters = submitters.collect::<io::Result<Vec<_>>>()?;
+        let mut submitters = submitters.iter().cloned().cycle();
+        let readers = readers.map(|own| reader(own, disk.clone(), submitters.next(), &stop));
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             memory: running.memory.handle().clone(),
@@ -116,10 +118,10 @@ impl Threads {
     pub(crate) fn record_turn(
         &self,
         own: &ReadThread,
-        connection: &mut BusyShare,
-        turn: Range<Instant>,
+        connection: &mut ConnectionLoad,
+        turn: TurnCost,
     ) -> Option<ReadThread> {
-        let candidates = || self.readers.iter().map(|thread| &*thread.load);
+        let candidates = self.readers.iter().map(|thread| &*thread.load);
         own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
     }
 }
@@ -153,12 +155,13 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> Builder {
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
+    submitter: Option<Submitter>,
     stop: &CancellationToken,
 ) -> io::Result<ReadThread> {
     let runtime = disk_pool(disk, 16).build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
-        if let Err(error) = serve_disk_reads().await {
+        if let Err(error) = serve_disk_reads(submitter).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });

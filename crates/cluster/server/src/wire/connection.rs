@@ -35,7 +35,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
-use crate::runtime::balancer::BusyShare;
+use crate::runtime::balancer::{ConnectionLoad, TurnCost};
 use crate::runtime::threads::ReadThread;
 use crate::server::{Server, ServerRef};
 use crate::wire::handler::refusal;
@@ -108,7 +108,7 @@ struct Connection {
     thread: Option<ReadThread>,
     /// The read thread that it will move to with its next read.
     next_thread: Option<ReadThread>,
-    busy: BusyShare,
+    load: ConnectionLoad,
 }
 
 impl Connection {
@@ -122,7 +122,7 @@ impl Connection {
             has_client_closed: false,
             thread: None,
             next_thread: None,
-            busy: BusyShare::idle(Instant::now()),
+            load: ConnectionLoad::new(Instant::now()),
         }
     }
 
@@ -161,16 +161,18 @@ impl Connection {
 
     /// Tells the balancer how long the turn took.
     fn poll_timed_turn(&mut self, context: &mut Context) -> Poll<io::Result<Turn>> {
-        let began = Instant::now();
+        let (began, mut work) = (Instant::now(), Duration::ZERO);
         self.requests.caller.sweep_tokens(&self.requests.server.admission, context);
         self.decide_frugality();
-        let turn = self.poll_turn(context, began);
+        let turn = self.poll_turn(context, began, &mut work);
         self.charge_buffers();
         if let Some(thread) = &self.thread
             && self.next_thread.is_none()
         {
             let threads = &self.requests.server.threads;
-            self.next_thread = threads.record_turn(thread, &mut self.busy, began..Instant::now());
+            let storage_reads = self.requests.storage_reads();
+            let cost = TurnCost { began, ended: Instant::now(), work, storage_reads };
+            self.next_thread = threads.record_turn(thread, &mut self.load, cost);
         }
         turn
     }
@@ -200,7 +202,13 @@ impl Connection {
         self.requests.outbox.poll_send(&mut self.socket, context)
     }
 
-    fn poll_turn(&mut self, context: &mut Context, mut now: Instant) -> Poll<io::Result<Turn>> {
+    /// Sets `work` to the time that went to requests.
+    fn poll_turn(
+        &mut self,
+        context: &mut Context,
+        mut now: Instant,
+        work: &mut Duration,
+    ) -> Poll<io::Result<Turn>> {
         let watched = (self.inbox.is_midway(), self.has_client_closed);
         // Most turns begin with an arrival. WAL is left to the end of a turn, and then waits for memory.
         if self.inbox.received().is_empty()
@@ -214,6 +222,7 @@ impl Connection {
             end @ (None | Some(Turn::UsedUp)) => self.requests.work(context, now).map(|()| end),
             end => Ok(end),
         });
+        *work = now.elapsed();
         let may_have_frames = match end? {
             None => false,
             Some(Turn::UsedUp) => true,
@@ -323,7 +332,7 @@ impl Connection {
     }
 
     fn move_to(self, thread: ReadThread, read: Frame) -> io::Result<Moved> {
-        let Connection { socket, inbox, mut requests, busy, .. } = self;
+        let Connection { socket, inbox, mut requests, load, .. } = self;
         let (stream, counted) = (socket.stream.detach()?, thread.connections.charge(1));
         Ok(Moved(AbortOnDropHandle::new(thread.runtime.clone().spawn(async move {
             let _counted = counted;
@@ -331,7 +340,7 @@ impl Connection {
             requests.admit(&read, None, Instant::now());
             drop(read);
             let connection = Connection::new(stream.attach()?, inbox, requests);
-            Connection { thread: Some(thread), busy, ..connection }.run().await
+            Connection { thread: Some(thread), load, ..connection }.run().await
         }))))
     }
 

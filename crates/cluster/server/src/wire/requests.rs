@@ -62,7 +62,8 @@ type QueuedRead = (u64, Read, Reservation);
 
 /// How a wait ends.
 enum Resumed {
-    Answered(Answer),
+    /// A read that had begun has ended.
+    Finished(u64, Result<Answer, Error>),
     Refused(u64, Error),
     /// Its tenant is attached and its position is ingested, so it goes back into the queue.
     Ready(u64, Read),
@@ -108,6 +109,8 @@ pub struct Requests {
     /// One of them never ends. The set wakes its task again whenever it has polled all that it has,
     /// which would cost a lone miss an empty turn.
     waiting_reads: FuturesUnordered<BoxFuture<'static, Resumed>>,
+    /// How many of those have begun, and wait for the disk or the store.
+    storage_reads: usize,
     log_tasks: JoinSet<(u64, LogAnswer, Reservation)>,
     steps: Steps,
 }
@@ -121,6 +124,7 @@ impl Requests {
             is_among_reads: false,
             queue: ReadQueue::default(),
             waiting_reads: FuturesUnordered::from_iter([pending().boxed()]),
+            storage_reads: 0,
             log_tasks: JoinSet::new(),
             steps: Steps(Arc::new(STEPS_PER_TURN.into())),
         }
@@ -139,6 +143,10 @@ impl Requests {
     /// Whether any append, flush or watch has yet to be answered.
     pub fn has_log_in_progress(&self) -> bool {
         !self.log_tasks.is_empty()
+    }
+
+    pub fn storage_reads(&self) -> usize {
+        self.storage_reads
     }
 
     pub fn begin_turn(&mut self) {
@@ -324,8 +332,9 @@ impl Requests {
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
             let answer = steps.limit(pin!(read.finish(id, &tenant, begun, unfinished))).await;
-            answer.map_or_else(|error| Resumed::Refused(id, error), Resumed::Answered)
+            Resumed::Finished(id, answer)
         }));
+        self.storage_reads += 1;
         Ok(())
     }
 
@@ -350,7 +359,11 @@ impl Requests {
             return false;
         };
         match resumed {
-            Resumed::Answered(answer) => self.outbox.push_answer(answer, true),
+            Resumed::Finished(id, answer) => {
+                self.storage_reads -= 1;
+                let pushed = answer.map(|answer| self.outbox.push_answer(answer, true));
+                self.refuse_on_error(id, pushed);
+            }
             Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
             Resumed::Ready(id, read) => self.enqueue(id, read, now),
         }

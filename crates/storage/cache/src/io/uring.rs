@@ -4,7 +4,7 @@
 //! bytes puts the read in its ring, together with any others that it has, and sees it complete among its
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
 //!
-//! The ring's [`Submitter`] submits the reads. If this thread did, it would sleep inside the
+//! A [`Submitter`] submits the reads. If this thread did, it would sleep inside the
 //! submission whenever the device's queue was full, and with a disk that hangs it would answer nobody.
 //!
 //! A read takes no lock that other threads share. The watchdog hears only of those that are slow.
@@ -36,10 +36,10 @@ use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
 use crate::io::miss_queue::MissQueue;
 use crate::io::queue::DiskQueue;
-use crate::io::submitter::Submitter;
+use crate::io::submitter::{Doorbell, Submitter};
 
 /// More reads in the device would finish no sooner.
-const DEPTH: usize = 24;
+pub const DEPTH: usize = 24;
 /// Beside a flood, so many more places are for tenants that have nothing queued.
 const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
@@ -84,8 +84,8 @@ type Queued = (Transfer<Weak<ExtentFile>>, Reply);
 
 struct Ring {
     uring: IoUring,
-    submitter: Submitter,
-    /// Whether it has entries that the submitter has not been told of.
+    doorbell: Doorbell,
+    /// Whether it has entries that no submitter has been told of.
     has_new_entries: bool,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: MissQueue<Queued>,
@@ -121,8 +121,9 @@ impl Drop for Served {
 }
 
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
+/// Its reads go to the `shared` submitter, if there is one.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
-pub async fn serve_disk_reads() -> io::Result<()> {
+pub async fn serve_disk_reads(shared: Option<Submitter>) -> io::Result<()> {
     // The kernel frees the entries of a submission only at its end, when some may have completed.
     let entries = 2 * (DEPTH + RESERVE) as u32;
     // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
@@ -136,13 +137,13 @@ pub async fn serve_disk_reads() -> io::Result<()> {
     }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
-    let submitter = Submitter::start(descriptor.try_clone()?)?;
+    let doorbell = Doorbell::new(descriptor.try_clone()?, shared)?;
     // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
     let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
         uring,
-        submitter,
+        doorbell,
         has_new_entries: false,
         queue: MissQueue::default(),
         queued: queued.clone(),
@@ -231,7 +232,7 @@ fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> b
 
 impl Ring {
     fn begin_driving(&mut self) {
-        self.submitter.give_way(self.uring.submission().taskrun());
+        self.doorbell.give_way(self.uring.submission().taskrun());
         self.turn();
         self.is_driven = true;
     }
@@ -262,7 +263,7 @@ impl Ring {
             self.start(queued);
         }
         if std::mem::take(&mut self.has_new_entries) {
-            self.submitter.wake();
+            self.doorbell.ring();
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::{join_all, maybe_done};
 use futures::poll;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
-use tidewell_cache::serve_disk_reads;
+use tidewell_cache::{Submitter, serve_disk_reads};
 use tidewell_layer::Layer;
 use tidewell_resources::Debt;
 use tokio::runtime::Builder;
@@ -33,9 +33,13 @@ struct Scene {
 }
 
 fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
+    on_a_ring_with(None, test);
+}
+
+fn on_a_ring_with(shared: Option<Submitter>, test: impl AsyncFnOnce(&mut Scene)) {
     let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     runtime.unwrap().block_on(async {
-        let ring = tokio::spawn(serve_disk_reads());
+        let ring = tokio::spawn(serve_disk_reads(shared));
         let rig = Rig::with(|it| it.cache_bytes = 0);
         let layer = rig.local(1, SMALL).await;
         // The first reads come from memory, until the file is written, and the next one opens it.
@@ -108,6 +112,18 @@ fn an_eviction_does_not_wait_for_reads_that_are_only_queued() {
         let last = reads[2000].as_mut().take_output().unwrap().unwrap();
         assert_eq!(last.waited_on_store, has_ring);
         assert_eq!(rig.counter("damaged_files"), 0);
+    });
+}
+
+#[test]
+fn rings_that_share_a_submitter_get_exact_reads() {
+    let shared = Submitter::start(|| ()).unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            let read = async |scene: &mut Scene| scene.assert_read_from_disk(SMALL).await;
+            let shared = Some(shared.clone());
+            scope.spawn(move || on_a_ring_with(shared, read));
+        }
     });
 }
 

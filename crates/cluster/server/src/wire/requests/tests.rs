@@ -96,7 +96,7 @@ impl Scene {
     }
 
     async fn with_budgets_of(waiting_bytes: Option<u64>) -> Scene {
-        tokio::spawn(serve_disk_reads());
+        tokio::spawn(serve_disk_reads(None));
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
         let line = "--id 0 --cluster-id 00000000000000000000000000000001 --store s3://none \
                     --controller http://none --dir"
