@@ -35,7 +35,7 @@ pub struct Args {
     /// Spread the reads over this many connections a server, up to one for each tenant
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
-    /// Make the reads on this many threads, if the tool is late with its own choice
+    /// Make the reads on only this many threads, to spare cores [default: one for each client]
     #[arg(long, value_name = "N", conflicts_with = "url")]
     read_threads: Option<NonZeroUsize>,
     // This gains a measurement of what such a client costs, and no speed. It is off because the

@@ -28,7 +28,7 @@ pub struct Own {
     pub store_dir: Option<PathBuf>,
     /// Whether it demands tokens and speaks TLS, with keys that are thrown away afterwards.
     pub secure: bool,
-    /// How many threads make the reads, up to one for each client. `None`: as few as keep up.
+    /// How many threads make the reads, up to one for each client. `None`: one for each.
     pub read_threads: Option<usize>,
 }
 
