@@ -35,7 +35,9 @@ pub use log::{
     Bookmark, DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log,
 };
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};
-pub use packing::{PACKABLE_BYTES, Record, pack, pack_coarsely, pack_quickly, with_unpacked};
+pub use packing::{
+    PACKABLE_BYTES, Record, looks_like_noise, pack, pack_coarsely, pack_quickly, with_unpacked,
+};
 pub use part::{MAX_PARTS, Part};
 pub use redo::{InvalidRecord, Redo};
 pub use request_progress::{RequestClass, RequestKind, RequestProgress, StalledRequest};

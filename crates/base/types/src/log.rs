@@ -285,7 +285,7 @@ impl<'a> LogScanner<'a> {
 
     /// The next record, or `None` at the end. Fails if an entry is malformed or its position does
     /// not rise.
-    #[inline]
+    #[inline(always)]
     pub fn try_next(&mut self) -> Result<Option<LogRecord<'a>>, Error> {
         let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
         let LogScanner { fields, mark, entry, hasher, changes_left, unix_ms, extends_digest } =

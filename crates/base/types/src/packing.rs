@@ -155,7 +155,7 @@ fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
 
 /// Whether a sample has nearly as many different bytes as noise would, which is about 160. Bytes that
 /// were compressed or encrypted already look like that, and trying LZ4 would double the cost of packing.
-fn looks_like_noise(bytes: &[u8]) -> bool {
+pub fn looks_like_noise(bytes: &[u8]) -> bool {
     let mut seen = [0u8; 256];
     for piece in bytes.chunks(bytes.len().div_ceil(16).max(1)) {
         piece.iter().take(16).for_each(|&byte| seen[usize::from(byte)] = 1);
@@ -167,12 +167,8 @@ fn looks_like_noise(bytes: &[u8]) -> bool {
 fn find_runs<const UNIT_WORDS: usize>(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
     runs.clear();
     let (units, rest) = words.as_chunks::<UNIT_WORDS>();
-    let bit = |mask, unit: &[_; UNIT_WORDS]| {
-        let any = unit.iter().fold(0, |any, word| any | u64::from_ne_bytes(*word));
-        mask << 1 | u64::from(any != 0)
-    };
     for (group, units) in units.chunks(64).enumerate() {
-        let mut kept: u64 = units.iter().rev().fold(0, bit);
+        let mut kept = nonzero_units(units);
         while kept != 0 {
             let skipped = kept.trailing_zeros();
             let count = (kept >> skipped).trailing_ones();
@@ -190,6 +186,33 @@ fn find_runs<const UNIT_WORDS: usize>(words: &[[u8; WORD_BYTES]], runs: &mut Vec
     if !rest.is_empty() {
         runs.push([(words.len() - rest.len()) as u16, rest.len() as u16]);
     }
+}
+
+/// A bit for each of up to 64 units that is not all zeros.
+#[inline]
+#[cfg_attr(target_arch = "x86_64", expect(unsafe_code, reason = "AVX2 is detected at run time"))]
+fn nonzero_units<const UNIT_WORDS: usize>(units: &[[[u8; WORD_BYTES]; UNIT_WORDS]]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if UNIT_WORDS == 1 && is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the instructions.
+        return unsafe { nonzero_words(units.as_flattened()) };
+    }
+    units.iter().rev().fold(0, |mask, unit| {
+        let any = unit.iter().fold(0, |any, word| any | u64::from_ne_bytes(*word));
+        mask << 1 | u64::from(any != 0)
+    })
+}
+
+/// This form of the loop is four times as fast with AVX2, and twice as slow without.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn nonzero_words(words: &[[u8; WORD_BYTES]]) -> u64 {
+    // A closure would inherit the feature, and could then not be inlined into an iterator's `fold`.
+    let mut mask = 0;
+    for (at, word) in words.iter().enumerate() {
+        mask |= u64::from(u64::from_ne_bytes(*word) != 0) << at;
+    }
+    mask
 }
 
 #[cfg(test)]
