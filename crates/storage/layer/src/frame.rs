@@ -4,9 +4,9 @@
 //! frame = payload plain_length:u32 codec:u8 checksum:u32
 //! ```
 
-use tidewell_types::{Cursor, Malformed};
+use tidewell_types::{Cursor, Malformed, looks_like_noise};
 
-use crate::LayerId;
+use crate::{LayerId, zero_runs};
 
 const TRAILER_BYTES: usize = 9;
 const PLAIN: u8 = 0;
@@ -26,6 +26,7 @@ const MOST_UNTRIED: u32 = 16;
 pub struct Compressor {
     /// Whether a frame that shrinks by less than a quarter counts as a failure too.
     pub is_hurried: bool,
+    without_zeros: Vec<u8>,
     scratch: Vec<u8>,
     /// How many frames it leaves plain after the next failure, and how many before the next trial.
     backoff: u32,
@@ -52,6 +53,14 @@ impl Compressor {
         if self.untried > 0 {
             self.untried -= 1;
             return None;
+        }
+        self.without_zeros.clear();
+        zero_runs::compress(plain, &mut self.without_zeros);
+        if self.without_zeros.len() < plain.len() - plain.len() / 4
+            && looks_like_noise(&self.without_zeros)
+        {
+            self.backoff = 0;
+            return Some(&self.without_zeros);
         }
         let room = lz4_flex::block::get_maximum_output_size(plain.len());
         self.scratch.resize(room.max(self.scratch.len()), 0);

@@ -13,6 +13,7 @@ mod table;
 mod times;
 mod verify;
 mod writer;
+mod zero_runs;
 
 pub use block::{Block, Version, Versions};
 pub use name::{Layer, LayerId, LayerPlace, Namespace, ObjectName, PageMask, PageRuns, index_key};

@@ -266,9 +266,7 @@ impl<'a> RunWriter<'a> {
         let Current { writer, staging, upload, .. } =
             self.current.as_deref_mut().expect("it has bytes");
         // On small records of rows, LZ4 is two thirds of a flush's work and saves a fifth of its bytes.
-        writer.set_hurried(
-            self.destination.is_pinned() && self.attachment.context.memtables_pile_up(),
-        );
+        writer.set_hurried(self.destination.is_pinned());
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
             if !self.destination.is_pinned() {
                 upload.push(extent.clone()).await;
