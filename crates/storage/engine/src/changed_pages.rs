@@ -93,7 +93,7 @@ async fn list(
     let overlaps =
         |it: &&Arc<Memtable>| it.start() < through && it.end().is_none_or(|end| end > after);
     for memtable in view.recent.iter().filter(overlaps) {
-        for (seen, page) in (1_usize..).zip(memtable.leaves().flat_map(|(_, pages)| pages)) {
+        for (seen, page) in (1_usize..).zip(memtable.pages()) {
             pages.extend(table.may_have_changed(page, after, through).then_some(page));
             if pages.len() > MAX_CHANGED_PAGES {
                 return Ok(Err(Unlisted::TooMany));

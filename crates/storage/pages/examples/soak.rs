@@ -13,7 +13,8 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use tidewell_pages::{BaseKind, Batch, Cursor, PagePool, PageSet, PageTable, Walk, prefetch_pages};
+use tidewell_layer::Version;
+use tidewell_pages::{BaseKind, Batch, PagePool, PageSet, PageTable, Walk, prefetch_pages};
 use tidewell_resources::ChunkPool;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo, pack};
 
@@ -157,23 +158,23 @@ fn main() {
 
 /// Copies the new versions as a flush does, and then frees those that they have replaced.
 fn flush(Tenant { table, tip, changed }: &mut Tenant, out: &mut Vec<u8>) {
-    let (start, changed) = (table.flushed(), std::mem::take(changed));
-    let leaves =
-        || std::iter::successors(changed.next_leaf(None), |it| changed.next_leaf(Some(it.0)));
-    for (_, pages) in leaves() {
-        prefetch_pages(pages.clone().map(|page| (&*table, page, *tip)));
-        for page in pages {
-            let mut step = Walk::More(Cursor::After(start));
+    let (start, mut changed) = (table.flushed(), std::mem::take(changed));
+    (0..).take_while(|&chunk| changed.sort_chunk(chunk)).for_each(drop);
+    for (_, pages) in changed.clone().into_leaves() {
+        table.prefetch_changes(&pages, start);
+        for changed in pages {
+            out.clear();
+            let mut copy = |it: Version| out.extend_from_slice(it.record.stored());
+            let mut step = table.walk_new_records(changed, start, *tip, &mut copy);
             while let Walk::More(from) = step {
-                out.clear();
-                step = table
-                    .walk(page, from, *tip, |it| out.extend_from_slice(it.record.stored()))
-                    .unwrap();
-                black_box(&out);
+                step = table.walk(changed.page, from, *tip, &mut copy).unwrap();
             }
+            black_box(&out);
         }
     }
     table.note_flushed(*tip);
     table.note_passed(*tip);
-    leaves().for_each(|(leaf, pages)| table.trim(leaf, pages));
+    changed
+        .into_leaves()
+        .for_each(|(leaf, pages)| table.trim(leaf, pages.iter().map(|it| it.page)));
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
+use crate::page_set::ChangedPage;
 use crate::pool::{PagePool, entry_in};
 use crate::prefetch::prefetch;
 use crate::span::{Base, HEADER_BYTES, Span};
@@ -40,9 +41,14 @@ pub struct Inserted {
 }
 
 impl Batch {
-    /// With room for the records that are usual in so many bytes of WAL.
-    pub fn for_wal(bytes: usize) -> Batch {
-        Batch(Vec::with_capacity(bytes / (2 * size_of::<Change>()) + 1))
+    /// With room for so many records.
+    pub fn with_capacity(records: usize) -> Batch {
+        Batch(Vec::with_capacity(records))
+    }
+
+    /// How many versions it has.
+    pub fn versions(&self) -> usize {
+        self.0.len()
     }
 
     /// Adds a record that is part of `wal`.
@@ -65,7 +71,7 @@ impl PageTable {
         &self,
         mut batch: Batch,
         wal: &[u8],
-        (changed, since): (&mut impl Extend<PageNo>, Lsn),
+        (changed, since): (&mut impl Extend<ChangedPage>, Lsn),
     ) -> Inserted {
         let (mut inserted, pool) = (Inserted::default(), &*self.pool);
         for changes in batch.0.chunks_mut(RECORDS_AT_ONCE) {
@@ -83,7 +89,7 @@ impl PageTable {
                         entry_in(&mut leaves, &self.owner, page).expect("it has just been added")
                     }
                 };
-                let is_first = entry.changed_at <= since;
+                let (is_first, earlier_end) = (entry.changed_at <= since, entry.newest.tail_end());
                 if let Some(base) = base.take() {
                     memory_bytes += base.memory_bytes() + size_of::<Span>();
                     entry.push_base(lsn, base);
@@ -98,7 +104,7 @@ impl PageTable {
                     inserted.tail_bytes += (HEADER_BYTES + record.len()) as u64;
                 }
                 drop(leaves);
-                changed.extend(is_first.then_some(page));
+                changed.extend(is_first.then_some(ChangedPage { page, earlier_end }));
                 inserted.memory_bytes += memory_bytes as u64;
             }
         }

@@ -10,16 +10,16 @@ use tidewell_types::PageNo;
 
 use crate::entry::Entry;
 use crate::leaf::{GROWTH, LeafNo};
-use crate::page_set::BYTES_PER_LEAF;
+use crate::page_set::BYTES_PER_PAGE;
 use crate::pool::LEAF_BYTES;
 use crate::span::HEADER_BYTES;
 
 /// A tail has room for this much more than its records, and for an eighth of those.
 const TAIL_ROOM_BYTES: usize = 256;
-/// Less WAL than this is not worth hashing, since even its worst case is under 1 MB.
-const LEAST_HASHED_BYTES: usize = 16 << 10;
 
-/// See the module's description.
+/// See the module's description. The default takes every record for one of a new page, unless it has
+/// the page of the record before. That is cheaper, and good enough for a thousand records.
+#[derive(Default)]
 pub struct Footprint {
     record_bytes: usize,
     pages: DistinctCounter,
@@ -30,7 +30,7 @@ impl Footprint {
     /// For so many bytes of WAL. Clients must not know `seed`.
     pub fn for_wal(bytes: usize, seed: u64) -> Footprint {
         // A record has at least 8 bytes, so there are more bits than records.
-        let words = if bytes < LEAST_HASHED_BYTES { 0 } else { bytes / 8 / 64 };
+        let words = bytes / 8 / 64;
         let counter = || DistinctCounter {
             bits: vec![0; words],
             hasher: FixedState::with_seed(seed),
@@ -53,7 +53,7 @@ impl Footprint {
         let spare_entries = pages.saturating_sub(leaves).min((GROWTH - 1) * leaves);
         let tails = self.record_bytes + self.record_bytes / 8 + pages * TAIL_ROOM_BYTES;
         let entries = (pages + spare_entries) * size_of::<Entry>();
-        (tails + entries + leaves * (LEAF_BYTES + BYTES_PER_LEAF)) as u64
+        (tails + entries + pages * BYTES_PER_PAGE + leaves * LEAF_BYTES) as u64
     }
 }
 

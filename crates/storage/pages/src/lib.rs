@@ -17,12 +17,14 @@
 //! Nothing here waits or does I/O, and every call holds a lock for a bounded amount of work.
 
 mod batch;
+mod checksum;
 mod clock;
 mod entry;
 mod footprint;
 #[cfg(all(test, feature = "loom"))]
 mod interleavings;
 mod leaf;
+mod new_records;
 mod page_set;
 mod pool;
 mod prefetch;
@@ -39,7 +41,7 @@ pub use batch::{Batch, Inserted};
 pub use entry::LONG_CHAIN;
 pub use footprint::Footprint;
 pub use leaf::LeafNo;
-pub use page_set::PageSet;
+pub use page_set::{ChangedLeaf, ChangedPage, PageSet};
 pub use pool::PagePool;
 pub use prefetch::prefetch_pages;
 pub use span::{Base, Damaged, MOST_TAIL_BYTES};

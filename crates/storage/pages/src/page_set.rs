@@ -1,50 +1,114 @@
-//! An ordered set of pages, with one bitmap for each leaf.
+//! The pages that have changed in one stretch of the WAL.
+//!
+//! An append only adds to the end of a list, since searching an ordered set would wait for memory at
+//! every page. The list is sorted when it is flushed. It is kept in chunks, so that no step copies or
+//! sorts millions of pages.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
+use itertools::Itertools;
+use smallvec::SmallVec;
 use tidewell_types::PageNo;
 
-use crate::leaf::{LeafNo, bit_of};
+use crate::leaf::LeafNo;
+use crate::span::TailEnd;
 
-/// What a leaf takes in a B-tree whose nodes are half full.
-pub const BYTES_PER_LEAF: usize = 40;
+/// Sorting this many takes a few hundred microseconds.
+const PAGES_PER_CHUNK: usize = 16 << 10;
+/// A chunk grows by doubling.
+pub const BYTES_PER_PAGE: usize = 2 * size_of::<ChangedPage>();
 
-/// See the module's description.
-#[derive(Default)]
-pub struct PageSet {
-    leaves: BTreeMap<LeafNo, u64>,
-    pages: usize,
+/// A page, and where its first change in the stretch went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChangedPage {
+    /// The page.
+    pub page: PageNo,
+    pub(crate) earlier_end: TailEnd,
 }
 
-impl Extend<PageNo> for PageSet {
-    fn extend<I: IntoIterator<Item = PageNo>>(&mut self, pages: I) {
-        pages.into_iter().for_each(|page| _ = self.insert(page));
+/// The changed pages of one leaf, in order.
+pub type ChangedLeaf = SmallVec<[ChangedPage; 8]>;
+
+/// See the module's description. A clone shares its chunks.
+#[derive(Clone, Default)]
+pub struct PageSet {
+    full_chunks: Vec<Arc<Vec<ChangedPage>>>,
+    newest_chunk: Arc<Vec<ChangedPage>>,
+}
+
+impl Extend<ChangedPage> for PageSet {
+    /// None of the pages may be in the set already.
+    fn extend<I: IntoIterator<Item = ChangedPage>>(&mut self, pages: I) {
+        let mut pages = pages.into_iter().peekable();
+        while pages.peek().is_some() {
+            if self.newest_chunk.len() == PAGES_PER_CHUNK {
+                self.full_chunks.push(std::mem::take(&mut self.newest_chunk));
+            }
+            let chunk = Arc::make_mut(&mut self.newest_chunk);
+            chunk.extend(pages.by_ref().take(PAGES_PER_CHUNK - chunk.len()));
+        }
     }
 }
 
 impl PageSet {
-    /// Adds a page, and returns the memory that this has taken.
-    #[inline]
-    pub fn insert(&mut self, page: PageNo) -> usize {
-        let mask = self.leaves.entry(LeafNo::of(page)).or_default();
-        let before = std::mem::replace(mask, *mask | bit_of(page));
-        self.pages += usize::from(before != *mask);
-        if before == 0 { BYTES_PER_LEAF } else { 0 }
-    }
-
     /// How many pages it has.
     pub fn pages(&self) -> usize {
-        self.pages
+        self.full_chunks.len() * PAGES_PER_CHUNK + self.newest_chunk.len()
     }
 
-    /// Its first leaf above `previous`, with that leaf's pages in order. So a long loop over a shared
-    /// set need not hold its lock.
-    pub fn next_leaf(
-        &self,
-        previous: Option<LeafNo>,
-    ) -> Option<(LeafNo, impl Iterator<Item = PageNo> + Clone + use<>)> {
-        let mut later = self.leaves.range((previous.map_or(Unbounded, Excluded), Unbounded));
-        later.next().map(|(&leaf, &mask)| (leaf, leaf.pages(mask)))
+    /// The most memory that they take.
+    pub fn memory_bytes(&self) -> usize {
+        self.pages() * BYTES_PER_PAGE
+    }
+
+    /// Sorts the chunk with this number, and tells whether there is another after it.
+    pub fn sort_chunk(&mut self, number: usize) -> bool {
+        let chunk = self.full_chunks.get_mut(number).unwrap_or(&mut self.newest_chunk);
+        Arc::make_mut(chunk).sort_unstable_by_key(|it| it.page);
+        number < self.full_chunks.len()
+    }
+
+    /// Its pages, in no order.
+    pub fn into_pages(self) -> impl Iterator<Item = PageNo> {
+        self.into_chunks().flatten().map(|it| it.page)
+    }
+
+    /// Its pages in order and by leaf. Every chunk must have been [sorted](PageSet::sort_chunk).
+    pub fn into_leaves(self) -> impl Iterator<Item = (LeafNo, ChangedLeaf)> {
+        let is_before: fn(&ChangedPage, &ChangedPage) -> bool = |a, b| a.page < b.page;
+        self.into_chunks().kmerge_by(is_before).peekable().batching(|pages| {
+            let leaf = LeafNo::of(pages.peek()?.page);
+            Some((leaf, pages.peeking_take_while(|it| LeafNo::of(it.page) == leaf).collect()))
+        })
+    }
+
+    fn into_chunks(self) -> impl Iterator<Item = impl Iterator<Item = ChangedPage>> {
+        let chunks = self.full_chunks.into_iter().chain([self.newest_chunk]);
+        chunks.map(|chunk| (0..chunk.len()).map(move |at| chunk[at]))
+    }
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pages_of_several_chunks_come_back_in_order_and_by_leaf() {
+        let pages = Vec::from_iter((0..5 * PAGES_PER_CHUNK as u64 / 2).map(|it| PageNo(3 * it)));
+        let (mut shuffled, mut set) = (pages.clone(), PageSet::default());
+        fastrand::Rng::with_seed(1).shuffle(&mut shuffled);
+        for some in shuffled.chunks(1000) {
+            set.extend(
+                some.iter().map(|&page| ChangedPage { page, earlier_end: TailEnd::default() }),
+            );
+        }
+        let unsorted = set.clone();
+        assert_eq!((0..).take_while(|&chunk| set.sort_chunk(chunk)).count(), 2);
+        assert_eq!(set.pages(), pages.len());
+        let leaves =
+            set.into_leaves().map(|(leaf, own)| (leaf, own.iter().map(|it| it.page).collect()));
+        let expected = pages.chunk_by(|a, b| LeafNo::of(*a) == LeafNo::of(*b));
+        assert!(leaves.eq(expected.map(|own| (LeafNo::of(own[0]), own.to_vec()))));
+        assert!(unsorted.into_pages().eq(shuffled));
     }
 }

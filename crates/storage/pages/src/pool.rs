@@ -16,15 +16,14 @@ use tidewell_types::{PageNo, pack};
 use crate::clock::Hand;
 use crate::entry::Entry;
 use crate::leaf::{Leaf, LeafNo};
-use crate::page_set::BYTES_PER_LEAF;
 use crate::span::Base;
 use crate::sync::Mutex;
 use crate::table::Owner;
 
 /// The hash table takes a thousandth of the memory.
 const MEMORY_BYTES_PER_BUCKET: u64 = 64 << 10;
-/// What a leaf takes beside its entries: its place in a crowded bucket, and in its owner's set.
-pub const LEAF_BYTES: usize = size_of::<Leaf>() + BYTES_PER_LEAF;
+/// What a leaf takes beside its entries: its place in a crowded bucket, and in its owner's B-tree.
+pub const LEAF_BYTES: usize = size_of::<Leaf>() + 5 * size_of::<LeafNo>();
 /// Reads may cache this share more than the limit, which the next eviction then frees.
 const OVERSHOOT_SHARE: u64 = 16;
 

@@ -111,10 +111,9 @@ impl Span {
     #[inline]
     pub fn push(&mut self, arena: &Arena, lsn: Lsn, record: &[u8]) {
         let header = lsn.0 & LSN_MASK | (record.len() as u64) << LSN_BITS;
-        let parts = [&header.to_le_bytes(), record];
-        arena.append(&mut self.tail, &parts);
+        arena.append(&mut self.tail, &[&header.to_le_bytes(), record]);
         // Reading the copy would wait for the tail's memory, which is usually cold.
-        self.tail_checksum = parts.into_iter().fold(self.tail_checksum, crc32c::crc32c_append);
+        self.tail_checksum = crate::checksum::extend(self.tail_checksum, header, record);
         self.records += 1;
     }
 
@@ -143,6 +142,47 @@ impl Span {
             self.records = kept;
         }
         Ok(Some(later))
+    }
+}
+
+/// Where a tail ended at some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TailEnd {
+    checksum: u32,
+    bytes: u16,
+    /// A tail that is split or extended downwards gets another start.
+    start_hash: u16,
+}
+
+impl Span {
+    #[inline]
+    pub fn tail_end(&self) -> TailEnd {
+        let (bytes, start_hash) = (self.tail_bytes() as u16, self.start_hash());
+        TailEnd { checksum: self.tail_checksum, bytes, start_hash }
+    }
+
+    /// What has probably been added to the tail since `end`.
+    #[inline]
+    pub fn bytes_after(&self, end: TailEnd) -> Option<&[u8]> {
+        self.tail
+            .as_deref()?
+            .get(end.bytes.into()..)
+            .filter(|_| end.start_hash == self.start_hash())
+    }
+
+    /// The records that have been added since `end`, without a look at the earlier ones. `None` if they
+    /// do not take the checksum from there to where it is now, as when the tail has been split meanwhile.
+    #[inline]
+    pub fn records_after(&self, end: TailEnd) -> Option<Records<'_>> {
+        let rest = self.bytes_after(end)?;
+        let (&header, bytes) = rest.split_first_chunk()?;
+        let checksum = crate::checksum::extend(end.checksum, u64::from_le_bytes(header), bytes);
+        (checksum == self.tail_checksum).then_some(Records { start: self.start, rest })
+    }
+
+    #[inline]
+    fn start_hash(&self) -> u16 {
+        (self.start.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> LSN_BITS) as u16
     }
 }
 

@@ -136,21 +136,26 @@ impl Rig {
         misses
     }
 
+    fn take_changed(&mut self) -> Vec<ChangedPage> {
+        let mut changed = std::mem::take(&mut self.changed);
+        assert!(!changed.sort_chunk(0));
+        changed.into_leaves().flat_map(|(_, pages)| pages).collect()
+    }
+
     /// Checks that a flush would write all the new WAL and only true images, and then notes it.
     fn flush(&mut self) {
-        let (start, changed) = (self.table.flushed(), std::mem::take(&mut self.changed));
-        let leaves =
-            std::iter::successors(changed.next_leaf(None), |it| changed.next_leaf(Some(it.0)));
-        let pages = Vec::from_iter(leaves.flat_map(|(_, pages)| pages));
+        let (start, changed) = (self.table.flushed(), self.take_changed());
         let is_changed = |page: &PageNo| self.expected(*page, self.tip).1 > start;
+        let pages = Vec::from_iter(changed.iter().map(|it| it.page));
         assert_eq!(pages, Vec::from_iter(self.wal.keys().copied().filter(is_changed)));
-        for page in pages {
-            let (mut written, mut step) = (Vec::new(), Walk::More(Cursor::After(start)));
+        for changed @ ChangedPage { page, .. } in changed {
+            let mut written = Vec::new();
+            let mut copy = |it: tidewell_layer::Version| {
+                written.push((it.lsn, it.record.with_plain(<[u8]>::to_vec).unwrap()))
+            };
+            let mut step = self.table.walk_new_records(changed, start, self.tip, &mut copy);
             while let Walk::More(cursor) = step {
-                let copy = |it: tidewell_layer::Version| {
-                    written.push((it.lsn, it.record.with_plain(<[u8]>::to_vec).unwrap()))
-                };
-                step = self.table.walk(page, cursor, self.tip, copy).unwrap();
+                step = self.table.walk(page, cursor, self.tip, &mut copy).unwrap();
             }
             assert_eq!(step, Walk::Done);
             let mut logged = self.versions(page, self.tip).filter(|it| it.0 > start).peekable();
@@ -292,6 +297,29 @@ fn a_walk_does_not_go_on_within_an_entry_whose_records_were_evicted_and_loaded_m
     };
     let shown = walk_around(&mut rig, Lsn(0), reload);
     assert!(matches!(shown, Ok(12) | Err(Lsn(20))), "{shown:?}");
+}
+
+#[test]
+fn a_flush_takes_only_the_new_records_of_a_tail_and_only_if_those_are_intact() {
+    // The damage is in the tail's first record.
+    for (flushed_records, is_damaged) in [(0, false), (5, false), (0, true)] {
+        let (mut rig, page) = (Rig::new(1), PageNo(1));
+        let change = [(page, Change::Add { offset: 0, value: 1 })];
+        (0..flushed_records).for_each(|_| _ = rig.append(1, &change));
+        rig.flush();
+        (0..3).for_each(|_| _ = rig.append(1, &change));
+        if is_damaged {
+            rig.table.damage(page, false);
+        }
+        let (after, changed, mut shown) = (rig.table.flushed(), rig.take_changed()[0], Vec::new());
+        let note = |it: tidewell_layer::Version| shown.push(it.lsn.0 - after.0);
+        let step = rig.table.walk_new_records(changed, after, Lsn(after.0 + 2), note);
+        let expected = match is_damaged {
+            false => (Walk::Done, vec![1, 2]),
+            true => (Walk::More(Cursor::After(after)), vec![]),
+        };
+        assert_eq!((step, shown), expected);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The two passes over an append's entries. The first checks them, and the second packs their records.
 
 use bytes::Bytes;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tidewell_pages::{Batch, Footprint};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Bookmark, Change, Error, LogRecord, LogScanner, Mark, PageNo, Redo};
@@ -39,62 +39,101 @@ pub type Batches = SmallVec<[(Bookmark, usize); 1]>;
 
 /// Checks every record.
 pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
-    let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
-    let log_bytes = entries.len() as u64;
-    let mut footprint = Footprint::for_wal(entries.len(), context.config.seed);
-    let (mut last_dropped, mut has_only_drops) = (None, true);
-    let mut tally = Tally::default();
-    let mut check = |change: LogRecord| {
-        footprint.add(change.page, change.record.len());
-        if !check_record(redo, change, &mut last_dropped)? {
-            has_only_drops = false;
-            tally.add(change.page, change.lsn);
-        }
-        Ok(())
-    };
     PROCESS_MEMORY.wait_for_room().await;
-    let (mut time_bytes, mut batches) = (0, Batches::new());
-    if entries.len() < MOST_BATCH_BYTES {
-        let (mut batch, start) = (Batch::for_wal(entries.len()), scanner.bookmark());
-        let times = scan_batch(&mut scanner, true, |it| {
-            check(it).map(|()| push(context, &mut batch, entries, it))
-        })?;
-        time_bytes = times.memtable_bytes();
-        batches.push((start, entries.len() - scanner.bytes_left()));
-        if scanner.bytes_left() == 0 {
-            let need =
-                Need { log_bytes, memory_bytes: footprint.bytes() + time_bytes, is_large: false };
-            let (reached, only_batch) = (scanner.mark(), Some((batch, times)));
-            return Ok(Survey {
-                reached,
-                need,
-                tally,
-                last_dropped,
-                has_only_drops,
-                only_batch,
-                batches,
-            });
-        }
+    if entries.len() < MOST_BATCH_BYTES
+        && let Some(survey) = survey_one_batch(context, previous, entries)?
+    {
+        return Ok(survey);
     }
+    Box::pin(survey_in_batches(context, previous, entries)).await
+}
+
+/// Checks and packs the records in one pass. `None` if they are more than one batch.
+fn survey_one_batch(
+    context: &Context,
+    previous: Mark,
+    entries: &[u8],
+) -> Result<Option<Survey>, Error> {
+    let mut scanner = LogScanner::new(previous, entries);
+    let (mut checks, mut batch) = (Checks::default(), new_batch(entries.len()));
+    let start = scanner.bookmark();
+    let times = scan_batch(&mut scanner, true, |change| {
+        checks.add(&*context.redo, change)?;
+        push(context, &mut batch, entries, change);
+        Ok(())
+    })?;
+    Ok((scanner.bytes_left() == 0).then(|| {
+        let (log_bytes, time_bytes) = (entries.len() as u64, times.memtable_bytes());
+        let memory_bytes = checks.footprint.bytes() + time_bytes;
+        let need = Need { log_bytes, memory_bytes, is_large: false };
+        let batches = smallvec![(start, entries.len())];
+        checks.finish(scanner.mark(), need, Some((batch, times)), batches)
+    }))
+}
+
+async fn survey_in_batches(
+    context: &Context,
+    previous: Mark,
+    entries: &[u8],
+) -> Result<Survey, Error> {
+    let mut scanner = LogScanner::new(previous, entries);
+    let footprint = Footprint::for_wal(entries.len(), context.config.seed);
+    let mut checks = Checks { footprint, ..Checks::default() };
+    let (mut time_bytes, mut batches) = (0, Batches::new());
     while scanner.bytes_left() > 0 {
         yield_now().await;
         let (start, bytes_before) = (scanner.bookmark(), scanner.bytes_left());
-        let times = scan_batch(&mut scanner, batches.is_empty(), &mut check)?;
-        time_bytes += times.memtable_bytes();
+        let check = |change| checks.add(&*context.redo, change);
+        time_bytes += scan_batch(&mut scanner, batches.is_empty(), check)?.memtable_bytes();
         batches.push((start, bytes_before - scanner.bytes_left()));
     }
     // The entries are kept until they are inserted, even if their caller has gone.
-    let need = Need {
-        log_bytes,
-        memory_bytes: footprint.bytes() + time_bytes + log_bytes,
-        is_large: true,
-    };
-    let (reached, only_batch) = (scanner.mark(), None);
-    Ok(Survey { reached, need, tally, last_dropped, has_only_drops, only_batch, batches })
+    let log_bytes = entries.len() as u64;
+    let memory_bytes = checks.footprint.bytes() + time_bytes + log_bytes;
+    let need = Need { log_bytes, memory_bytes, is_large: true };
+    Ok(checks.finish(scanner.mark(), need, None, batches))
+}
+
+/// What has been learnt of the records so far.
+#[derive(Default)]
+struct Checks {
+    footprint: Footprint,
+    tally: Tally,
+    last_dropped: Option<PageNo>,
+    has_other_changes: bool,
+}
+
+impl Checks {
+    #[inline(always)]
+    fn add(&mut self, redo: &dyn Redo, change: LogRecord) -> Result<(), Error> {
+        self.footprint.add(change.page, change.record.len());
+        if !check_record(redo, change, &mut self.last_dropped)? {
+            self.has_other_changes = true;
+            self.tally.add(change.page, change.lsn);
+        }
+        Ok(())
+    }
+
+    fn finish(
+        self,
+        reached: Mark,
+        need: Need,
+        only_batch: Option<(Batch, WriterTimes)>,
+        batches: Batches,
+    ) -> Survey {
+        let Checks { tally, last_dropped, has_other_changes, .. } = self;
+        let has_only_drops = !has_other_changes;
+        Survey { reached, need, tally, last_dropped, has_only_drops, only_batch, batches }
+    }
+}
+
+/// A batch with room for the records that are usual in so many bytes of WAL.
+fn new_batch(bytes: usize) -> Batch {
+    Batch::with_capacity((bytes / 64 + 1).min(BATCH_RECORDS))
 }
 
 /// Adds a record of `entries` to a batch. A base is packed now, and any other is copied only once it is inserted.
-#[inline]
+#[inline(always)]
 fn push(context: &Context, batch: &mut Batch, entries: &[u8], change: LogRecord) {
     let LogRecord { lsn, page, record } = change;
     match context.redo.is_base(record) {
@@ -144,7 +183,7 @@ pub fn parse_batch(
     (start, bytes): (Bookmark, usize),
     is_wanted: impl Fn(PageNo) -> bool,
 ) -> (Batch, WriterTimes) {
-    let (mut batch, mut scanner) = (Batch::for_wal(bytes), LogScanner::resume(start, entries));
+    let (mut batch, mut scanner) = (new_batch(bytes), LogScanner::resume(start, entries));
     let add = |change: LogRecord| {
         if is_wanted(change.page) {
             push(context, &mut batch, entries, change);

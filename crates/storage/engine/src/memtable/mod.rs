@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_layer::Stratum;
-use tidewell_pages::{Batch, Inserted, LeafNo, PageSet, PageTable};
+use tidewell_pages::{Batch, ChangedLeaf, Inserted, LeafNo, PageSet, PageTable};
 use tidewell_resources::{Charge, Meter, prefetch_memory_at};
 use tidewell_types::{Lsn, PageNo, TimeRun};
 
@@ -112,20 +112,35 @@ impl Memtable {
         // A tenant that seldom appends has none of this in the processor's cache, so the waits should overlap.
         let last_run = self.contents.lock().times.last_address();
         prefetch_memory_at(last_run, 2 * size_of::<TimeRun>());
-        let mut changed = SmallVec::<[_; 32]>::new();
+        let mut changed = SmallVec::<[_; 16]>::with_capacity(batch.versions());
         let mut inserted = table.insert(batch, entries, (&mut changed, self.start));
         let contents = &mut *self.contents.lock();
-        let set_bytes: usize = changed.into_iter().map(|page| contents.pages.insert(page)).sum();
+        let bytes_before = contents.pages.memory_bytes();
+        contents.pages.extend(changed.iter().copied());
+        let set_bytes = contents.pages.memory_bytes() - bytes_before;
         inserted.memory_bytes += set_bytes as u64 + contents.times.add(times, now_ms);
         contents.memory.add(inserted.memory_bytes);
         contents.tail_bytes += inserted.tail_bytes;
         inserted
     }
 
-    /// The pages that it has versions of, in order and by leaf.
-    pub fn leaves(&self) -> impl Iterator<Item = (LeafNo, impl Iterator<Item = PageNo> + Clone)> {
-        let next = |previous| self.contents.lock().pages.next_leaf(previous);
-        std::iter::successors(next(None), move |&(leaf, _)| next(Some(leaf)))
+    /// The pages that it has versions of, in no order.
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> + use<> {
+        self.contents.lock().pages.clone().into_pages()
+    }
+
+    /// Its flush begins with this.
+    pub async fn sort_pages(&self) {
+        let mut chunk = 0;
+        while self.contents.lock().pages.sort_chunk(chunk) {
+            chunk += 1;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Its pages in order and by leaf, once they have been [sorted](Memtable::sort_pages).
+    pub fn leaves(&self) -> impl Iterator<Item = (LeafNo, ChangedLeaf)> + use<> {
+        self.contents.lock().pages.clone().into_leaves()
     }
 
     /// Leaves a cut for later.

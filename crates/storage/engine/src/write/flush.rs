@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_cache::Staged;
 use tidewell_index::{Edit, Upload, UploadError, Uploaded};
 use tidewell_layer::Version;
-use tidewell_pages::{Cursor, Damaged, Walk, prefetch_pages};
+use tidewell_pages::{Damaged, Walk};
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Error, Lsn, PageNo, Record};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -170,7 +170,7 @@ async fn flush(
         let is_local = !attachment.writes_flush_around(undurable[0].bytes(), end);
         Box::pin(write(&attachment, &layer, tally, end, Destination::Pinned { is_local })).await?
     };
-    let pages = layer.leaves().flat_map(|(_, pages)| pages);
+    let pages = layer.leaves().flat_map(|(_, pages)| pages).map(|it| it.page);
     Box::pin(attachment.changed_ranges.note(pages, end)).await;
     let further_layers = waiting.len().saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
@@ -244,27 +244,27 @@ async fn write(
     for runs in layer.times() {
         output.add_times(&runs).await;
     }
+    layer.sort_pages().await;
     for (_, pages) in layer.leaves() {
-        prefetch_pages(pages.clone().map(|page| (table, page, end)));
-        for page in pages {
-            output.reach(page).await;
-            // The table lacks nothing that is not flushed. If it did, the audit would tell.
-            let mut step = Walk::More(Cursor::After(layer.start()));
-            while let Walk::More(from) = step {
-                let add = |version: Version, is_materialized| {
-                    let origin = if is_materialized { Origin::Cut } else { Origin::Input };
-                    output.add_known(
-                        version,
-                        matches!(version.record, Record::PackedBase(_)),
-                        origin,
-                    );
-                };
-                let walked = table.walk_log(page, from, end, add);
-                step = walked.map_err(|Damaged| attachment.abandon_as_damaged())?;
+        table.prefetch_changes(&pages, layer.start());
+        for changed in pages {
+            output.reach(changed.page).await;
+            let add = |version: Version| output.add_known(version, false, Origin::Input);
+            let mut step = table.walk_new_records(changed, layer.start(), end, add);
+            loop {
                 if output.is_turn_over() {
                     memory.wait_for_room().await;
                     output.drain().await;
                 }
+                // The table lacks nothing that is not flushed. If it did, the audit would tell.
+                let Walk::More(from) = step else { break };
+                let add = |version: Version, is_materialized| {
+                    let origin = if is_materialized { Origin::Cut } else { Origin::Input };
+                    let is_base = matches!(version.record, Record::PackedBase(_));
+                    output.add_known(version, is_base, origin);
+                };
+                let walked = table.walk_log(changed.page, from, end, add);
+                step = walked.map_err(|Damaged| attachment.abandon_as_damaged())?;
             }
         }
     }

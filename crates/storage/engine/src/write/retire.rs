@@ -69,7 +69,7 @@ async fn retire(attachment: &Attachment, end: Lsn) -> Result<(), Error> {
     pages.note_passed(end);
     for (count, (leaf, changed)) in (1_usize..).zip(memtable.leaves()) {
         match is_in_use {
-            true => pages.trim(leaf, changed),
+            true => pages.trim(leaf, changed.iter().map(|it| it.page)),
             false => pages.shed(leaf, end).map_err(|Damaged| attachment.abandon_as_damaged())?,
         }
         if count.is_multiple_of(LEAVES_PER_TURN) {
