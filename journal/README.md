@@ -52,6 +52,7 @@ and a *kept page* is a cached one.
 - [The processor's cost of writing](cost-of-writing.md)
 - [Passes over the WAL](passes-over-the-wal.md)
 - [The cost of WAL in the page table](cost-of-wal.md)
+- [Cheaper appends and flushes](cheaper-appends-and-flushes.md)
 - [An attached tenant is a reader and a writer](reader-and-writer.md)
 
 ## Reading
