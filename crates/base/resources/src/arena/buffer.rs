@@ -10,7 +10,7 @@ use std::num::NonZeroU64;
 use std::ops::Deref;
 use std::ptr::with_exposed_provenance_mut;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use super::Shared;
 use super::size_class::{LINE_BYTES, SLACK_LIMIT_BYTES, SizeClass};
@@ -35,6 +35,21 @@ pub(super) struct Header {
     key: u32,
     /// Whether the slab is being emptied.
     pub is_draining: AtomicBool,
+}
+
+/// Counts the draining slabs by their addresses. Headers are so aligned that they compete for a few
+/// sets of the processor's caches, so a pass that looked at each buffer's would wait for memory every time.
+pub(super) struct DrainingFilter([AtomicU16; 1 << 13]);
+
+impl DrainingFilter {
+    pub fn new() -> DrainingFilter {
+        DrainingFilter([const { AtomicU16::new(0) }; _])
+    }
+
+    #[inline]
+    fn count_at(&self, address: usize) -> &AtomicU16 {
+        &self.0[address / SLAB_BYTES % self.0.len()]
+    }
 }
 
 /// A chunk that begins with a [`Header`].
@@ -125,6 +140,13 @@ impl Buffer {
         with_exposed_provenance_mut((self.0.get() >> LINE_SHIFT) as usize * LINE_BYTES)
     }
 
+    /// Whether it lies in a slab that is being emptied. Most answers do not touch the header.
+    #[inline]
+    pub(super) fn must_move(&self, draining: &DrainingFilter) -> bool {
+        draining.count_at(self.start().addr()).load(Relaxed) > 0
+            && self.header().is_some_and(|header| header.is_draining.load(Relaxed))
+    }
+
     /// The header of the buffer's slab, unless the buffer is loose.
     #[inline]
     pub(super) fn header(&self) -> Option<&Header> {
@@ -187,7 +209,15 @@ impl SlabMemory {
         self.0.address() + LINE_BYTES
     }
 
-    pub fn header(&self) -> &Header {
+    pub fn set_draining(&self, is_draining: bool) {
+        let header = self.header();
+        if header.is_draining.swap(is_draining, Relaxed) != is_draining {
+            let change = if is_draining { 1 } else { 1_u16.wrapping_neg() };
+            header.arena.draining.count_at(self.0.address()).fetch_add(change, Relaxed);
+        }
+    }
+
+    fn header(&self) -> &Header {
         // SAFETY: `new` wrote it, and no slot overlaps it.
         unsafe { &*self.header_ptr() }
     }
@@ -199,6 +229,7 @@ impl SlabMemory {
 
 impl Drop for SlabMemory {
     fn drop(&mut self) {
+        self.set_draining(false);
         // SAFETY: `new` wrote it. A slab is dropped only when it is empty, so no buffer refers to it.
         // The line is cleared because the chunk's next owner may read it, padding included.
         unsafe {

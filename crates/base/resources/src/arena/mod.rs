@@ -26,7 +26,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 
 pub use self::buffer::Buffer;
-use self::buffer::total_bytes;
+use self::buffer::{DrainingFilter, total_bytes};
 use self::size_class::{SLAB_CLASSES, SizeClass};
 use self::slabs::{Census, Slabs, Slot};
 use crate::chunk_pool::{ChunkPool, SLAB_BYTES};
@@ -63,6 +63,7 @@ struct Shared {
     is_closed: AtomicBool,
     /// Whether caches may hold slots of draining slabs, which no pass could then empty.
     has_strays: AtomicBool,
+    draining: DrainingFilter,
     totals: CachePadded<Totals>,
 }
 
@@ -104,6 +105,7 @@ impl Arena {
             caches: (0..CACHES).map(|_| Default::default()).collect(),
             is_closed: false.into(),
             has_strays: false.into(),
+            draining: DrainingFilter::new(),
             totals: Default::default(),
         }))))
     }
@@ -173,7 +175,7 @@ impl Arena {
     /// Moves `buffer` if it lies in a slab that [`Arena::is_fragmented`] has chosen to empty.
     #[inline]
     pub fn defragment(&self, buffer: &mut Buffer) {
-        if buffer.header().is_some_and(|header| header.is_draining.load(Relaxed)) {
+        if buffer.must_move(&self.shared().draining) {
             *buffer = self.shared().allocate(buffer.class(), buffer, &[]);
         }
     }

@@ -7,7 +7,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 
@@ -150,6 +149,6 @@ impl Slabs {
 impl Slab {
     fn set_draining(&mut self, is_draining: bool) {
         self.is_draining = is_draining;
-        self.memory.header().is_draining.store(is_draining, Relaxed);
+        self.memory.set_draining(is_draining);
     }
 }
