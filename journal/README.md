@@ -79,6 +79,7 @@ and a *kept page* is a cached one.
 - [An arena for bases and tails](arena.md)
 - [Memory is charged before it is allocated](charging-memory.md)
 - [The heap is reused](reusing-the-heap.md)
+- [Fewer misses](fewer-misses.md) accounts for the soak's memory, and gives the roofline of eviction.
 - [Who gets the memory](dividing-memory.md), and
   [how writers share it in an outage](sharing-the-log.md)
 - [What the disk keeps](cache-policy.md)

@@ -40,8 +40,7 @@ impl Host {
         let (config, mut last_seen) = (&self.context.config, None);
         // When memtables were last chosen for a flush, and how much log had been ingested by then.
         let mut chosen = (Instant::now(), 0);
-        // When it last looked whether the cache is short, and how many pages that had lost by then.
-        let mut reviewed = (Instant::now(), 0);
+        let (mut lost_pages, mut short_until, mut next_review) = (0, chosen.0, chosen.0);
         loop {
             let (fit, [_, disk_reads, _]) = {
                 let mut split = self.memory_split.lock();
@@ -59,11 +58,14 @@ impl Host {
                 chosen = (Instant::now(), ingested_bytes);
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
-            if reviewed.0.elapsed() >= 5 * BALANCE_PERIOD {
-                let lost_pages = self.context.page_pool.lost_pages();
-                if std::mem::replace(&mut reviewed, (Instant::now(), lost_pages)).1 < lost_pages {
-                    self.freeze_for_the_cache();
-                }
+            // Eviction comes in bursts, so the cache counts as short for a whole period after each.
+            let (now, lost) = (Instant::now(), self.context.page_pool.lost_pages());
+            if std::mem::replace(&mut lost_pages, lost) < lost {
+                short_until = now + config.flush_period();
+            }
+            if (next_review..short_until).contains(&now) {
+                next_review = now + 5 * BALANCE_PERIOD;
+                self.freeze_for_the_cache();
             }
             let log_target = config.open_log_target();
             if self.context.undurable.bytes() > log_target {

@@ -114,6 +114,10 @@ fn a_busy_tenant_is_flushed_early_only_while_the_cache_is_short_and_a_slow_one_n
         reader.check_at(reader.tip()).await;
         sleep(5 * SECOND).await;
         assert_eq!(are_durable(), [true, false]);
+        // This one comes of age when nothing is being evicted.
+        busy.fill([0; 250]).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(busy.tenant.progress().durable, busy.end());
     });
 }
 
