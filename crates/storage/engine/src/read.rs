@@ -113,8 +113,8 @@ impl<'a> PageRead<'a> {
     pub async fn run(mut self, view: &View, mut from: Cursor) -> Result<ReadStats, ReadError> {
         let Reader { context, pages, write_around, .. } = self.reader;
         let has_room = context.page_pool.has_room();
-        let restore = self.reader.restore_spilled((self.page, self.lsn), from, Priority::Reader);
-        let restored = restore.await;
+        let spilled = self.reader.read_spilled((self.page, self.lsn), from, Priority::Reader);
+        let restored = spilled.await.map(|base| self.reader.restore(base));
         self.stats.files = restored.iter().len();
         self.stats.layers = self.stats.files;
         while let Some(lacked) = self.walk(from).await? {

@@ -32,7 +32,7 @@ const TURNOVERS_PER_HALF_LIFE: f32 = 16.0;
 const BYTES_PER_READ: f32 = 4096.0;
 /// An entry that holds nothing spares no read, but it remembers its page's. It counts as sparing this share.
 const REMEMBERED_WORTH: f32 = 1.0 / 16.0;
-/// A base that a later one has replaced serves only late reads and image jobs. It spares this share.
+/// A base that was replaced before any image job could want it serves only late reads. It spares this share.
 const REPLACED_WORTH: f32 = 1.0 / 32.0;
 /// One call looks at about this many entries, which takes a millisecond or two.
 const STEPS_PER_CALL: usize = 64 << 10;
@@ -139,6 +139,7 @@ impl PagePool {
         let (owner, entries) = (leaves[position].owner.clone(), leaves[position].entries());
         let [trimmed, flushed, floor] =
             [&owner.trimmed, &owner.flushed, &owner.floor].map(|lsn| Lsn(lsn.load(Acquire)));
+        let imaged = flushed.min(Lsn(owner.imaging.load(Acquire)));
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
         let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);
@@ -155,14 +156,15 @@ impl PagePool {
             }
             let had_base = entry.newest.base.is_some();
             let current = entry.base_beneath(entry.len() - 1);
+            let needed = entry.index_at(imaged).map_or(0, |at| entry.proven_base_beneath(at));
             for (index, span) in entry.spans_mut().enumerate() {
                 if span.start > flushed {
                     break;
                 }
                 let Some(base) = &span.base else { continue };
-                let reads = if index < current { worth * REPLACED_WORTH } else { worth };
+                let reads = if index < needed { worth * REPLACED_WORTH } else { worth };
                 if hand.rejects(reads, base.memory_bytes()) {
-                    span.evict_base(Some(&*owner).filter(|_| index == current));
+                    span.evict_base(Some(&*owner).filter(|_| index >= needed));
                     hand.note_eviction();
                     lost_pages += u64::from(index == current && reads > 0.0);
                 }

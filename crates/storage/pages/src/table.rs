@@ -30,6 +30,8 @@ pub struct Owner {
     pub flushed: AtomicU64,
     /// No read is expected below this LSN, which is at most `flushed`.
     pub trimmed: AtomicU64,
+    /// The LSN at which images are being made, or else the highest.
+    pub imaging: AtomicU64,
     /// The flushed records in its tails.
     pub tails: parking_lot::Mutex<Charge>,
     pub leaves: Mutex<BTreeSet<LeafNo>>,
@@ -82,6 +84,7 @@ impl PageTable {
             raised_to: Mutex::new(flushed),
             flushed: AtomicU64::new(flushed.0),
             trimmed: AtomicU64::new(flushed.0),
+            imaging: AtomicU64::new(u64::MAX),
             tails: pool.tails.charge(0).into(),
             leaves: Mutex::new(BTreeSet::new()),
             spill: OnceLock::new(),

@@ -62,6 +62,11 @@ impl PageTable {
         self.owner.trimmed.fetch_max(lsn.0, Release);
     }
 
+    /// Notes the LSN of the images that are being made, if any, whose bases are then worth as much as current ones.
+    pub fn note_imaging(&self, lsn: Option<Lsn>) {
+        self.owner.imaging.store(lsn.map_or(u64::MAX, |lsn| lsn.0), Release);
+    }
+
     /// Stops vouching for the changes up to `lsn`, which the layers have or are about to get.
     pub fn raise_floor(&self, lsn: Lsn) {
         self.owner.raise_floor(lsn);

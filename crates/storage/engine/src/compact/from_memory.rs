@@ -24,6 +24,7 @@ use super::scan::{Scan, ScanInput};
 use super::turn::{Halt, Turn, Unreadable};
 use crate::read::prefetch::PAGES_AT_ONCE;
 use crate::shared::context::Context;
+use crate::state::write_around::Spilled;
 
 /// One read of a block in the store costs as much as scanning this many bytes there.
 const STORE_READ_BYTES: u64 = 128 << 10;
@@ -44,6 +45,14 @@ pub enum Stopped {
     TailsLost(PageNo),
 }
 
+/// What the building of a page begins with.
+enum Beginning {
+    Table,
+    Spilled(Spilled),
+    /// The page as of this position.
+    Layers(PageImage, Lsn),
+}
+
 /// The inputs of one turn. While it lives, the table keeps the versions at the new images' position,
 /// unless memory is short, and its floor does not fall.
 pub struct FromMemory<'a> {
@@ -58,6 +67,7 @@ pub struct FromMemory<'a> {
 
 impl Drop for FromMemory<'_> {
     fn drop(&mut self) {
+        self.table.note_imaging(None);
         *self.turn.attachment.reader.imaging_at.lock() = None;
     }
 }
@@ -77,6 +87,7 @@ impl<'a> FromMemory<'a> {
             *imaging_at =
                 Some((is_possible && turn.requester != Requester::Operator).then_some(end)?);
         }
+        reader.pages.note_imaging(Some(end));
         let memory = FromMemory { turn, table: &reader.pages, old, deltas, start, end };
         memory.is_cheaper().await.then_some(memory)
     }
@@ -206,7 +217,7 @@ impl<'a> FromMemory<'a> {
             }
             let beginning = match is_missing(page) {
                 true => reads.next().await.expect("each has a read")?.1,
-                false => lost.remove(&page).unwrap_or((PageImage::default(), Cursor::ProvenBase)),
+                false => lost.remove(&page).unwrap_or(Beginning::Table),
             };
             let image = self.build(page, beginning, scanned).await?;
             turn.note_read(bytes_per_page);
@@ -216,29 +227,31 @@ impl<'a> FromMemory<'a> {
         Ok(None)
     }
 
-    /// Restores the base of `page`, or else reads the page as of `lsn`, for [`Self::build`] to go on from.
-    async fn begin_at(
-        &self,
-        page: PageNo,
-        lsn: Lsn,
-    ) -> Result<(PageNo, (PageImage, Cursor)), Unreadable> {
-        let (reader, from) = (&self.turn.attachment.reader, Cursor::ProvenBase);
-        let beginning =
-            match reader.restore_spilled((page, self.end), from, Priority::Background).await {
-                Some(_) => (PageImage::default(), from),
-                None => (self.read(page, lsn).await?, Cursor::After(lsn)),
-            };
-        Ok((page, beginning))
+    /// Reads the spilled base of `page`, or else the page as of `lsn`, for [`Self::build`] to go on from.
+    async fn begin_at(&self, page: PageNo, lsn: Lsn) -> Result<(PageNo, Beginning), Unreadable> {
+        let reader = &self.turn.attachment.reader;
+        let spilled =
+            reader.read_spilled((page, self.end), Cursor::ProvenBase, Priority::Background);
+        Ok(match spilled.await {
+            Some(spilled) => (page, Beginning::Spilled(spilled)),
+            None => (page, Beginning::Layers(self.read(page, lsn).await?, lsn)),
+        })
     }
 
-    /// Adds to `image` what the table has from `from` on. `old` is the page in the old images, if known.
+    /// Adds to a `beginning` what the table has above it. `old` is the page in the old images, if known.
     async fn build(
         &self,
         page: PageNo,
-        (mut image, mut from): (PageImage, Cursor),
+        beginning: Beginning,
         mut old: Option<PageImage>,
     ) -> Result<PageImage, Unreadable> {
         let context = &self.turn.attachment.context;
+        let (mut image, mut from) = (PageImage::default(), Cursor::ProvenBase);
+        match beginning {
+            Beginning::Table => {}
+            Beginning::Spilled(base) => _ = self.turn.attachment.reader.restore(base),
+            Beginning::Layers(read, lsn) => (image, from) = (read, Cursor::After(lsn)),
+        }
         loop {
             let (mut is_sound, mut is_beneath) = (true, false);
             let apply = |version: Version| {

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_cache::SpillLog;
 use tidewell_layer::Stratum;
@@ -30,6 +31,13 @@ pub struct WriteAround {
     /// A base whose LSN is in this range may be in no local layer.
     remote: Mutex<Range<Lsn>>,
     log: OnceLock<Arc<SpillLog>>,
+}
+
+/// A base that has been read from the spill log.
+pub struct Spilled {
+    page: PageNo,
+    place: Place,
+    packed: Bytes,
 }
 
 impl Spill for WriteAround {
@@ -121,19 +129,23 @@ impl Attachment {
 }
 
 impl Reader {
-    /// Brings back the base at which a walk of `page` begins, if that was spilled, and tells from where.
-    pub async fn restore_spilled(
+    /// Reads the base at which a walk of `page` begins, if that was spilled.
+    pub async fn read_spilled(
         &self,
         (page, lsn): (PageNo, Lsn),
         from: Cursor,
         priority: Priority,
-    ) -> Option<Place> {
+    ) -> Option<Spilled> {
         let log = self.write_around.log.get()?;
         let place = self.pages.spilled(page, from, lsn)?;
-        let packed = log.read(place, priority).await?;
+        Some(Spilled { page, place, packed: log.read(place, priority).await? })
+    }
+
+    /// Puts it back into the page table. A walk must follow at once, before it is evicted again.
+    pub fn restore(&self, Spilled { page, place, packed }: Spilled) -> Place {
         self.pages.restore(page, place, self.context.page_pool.copy_base(&packed));
         self.context.note_cached_base();
-        Some(place)
+        place
     }
 }
 
