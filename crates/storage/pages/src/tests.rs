@@ -510,21 +510,31 @@ fn nothing_durable_rests_on_a_page_that_a_reader_has_computed() {
 }
 
 #[test]
-fn a_base_that_an_unflushed_one_has_replaced_is_evicted_before_those_of_colder_pages() {
-    let mut rig = Rig::new(1);
-    (0..640).for_each(|page| _ = rig.append(1, &[noise(page)]));
-    rig.flush();
-    let (flushed, limit_bytes) = (rig.tip, rig.pool.used_bytes());
-    for page in (0..640).chain(0..320).chain(0..320) {
-        rig.table.read(PageNo(page), rig.tip, |_| ()).unwrap();
+fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_an_image_job_may_need_it() {
+    for case in ["flushed", "unflushed", "imaging"] {
+        let mut rig = Rig::new(1);
+        (0..640).for_each(|page| _ = rig.append(1, &[noise(page)]));
+        rig.flush();
+        let (past, limit_bytes) = (rig.tip, rig.pool.used_bytes());
+        for page in (0..640).chain(0..320).chain(0..320) {
+            rig.table.read(PageNo(page), rig.tip, |_| ()).unwrap();
+        }
+        (0..320).for_each(|page| _ = rig.append(1, &[noise(page)]));
+        if case != "unflushed" {
+            rig.flush();
+        }
+        rig.table.note_imaging((case == "imaging").then_some(past));
+        rig.evict_to(limit_bytes);
+        let lacks = |page, lsn| rig.table.lacks(PageNo(page), Cursor::Base, lsn).is_some();
+        let evicted = Vec::from_iter((0..320).filter(|&page| lacks(page, past)));
+        if case == "flushed" {
+            assert!((0..640).filter(|&page| lacks(page, rig.tip)).count() < 40);
+            assert!(evicted.len() > 280);
+        } else {
+            assert!(evicted.len() < 160, "{case}");
+        }
+        (0..320).for_each(|page| _ = rig.check_read(PageNo(page), past, |_| ()));
     }
-    (0..320).for_each(|page| _ = rig.append(1, &[noise(page)]));
-    rig.evict_to(limit_bytes);
-    let is_cached = |page: &u64| rig.table.lacks(PageNo(*page), Cursor::Base, rig.tip).is_none();
-    assert!((0..640).filter(is_cached).count() > 600);
-    let late_misses = (0..320).map(|page| rig.check_read(PageNo(page), flushed, |_| ()));
-    assert!(late_misses.sum::<usize>() > 280);
-    rig.flush();
 }
 
 #[test]
