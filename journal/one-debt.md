@@ -29,7 +29,10 @@ Two choices still have a threshold, since a merge or a cut is either made or not
 | Counting each delta as several, so that the limit on depth does it | Written and dropped. A tenant with tiny deltas would be held for the length of a long job, or the debt would start merges that the images make needless. |
 | Always evicting many files at once | It thinned out bundles of small files in place of emptying them, which a test caught. |
 
-## What has not been measured
+## What remains
+
+A debug build still failed a fifth of the reads in the last phase of `memory-500.toml`, on a busy host. The debt slowed no append there.
+The large tenants' WAL never caught up, since the log's two cores were full, and dividing and reclaiming memory took 0.7 of them.
 
 The gains of the deleted rules were never timed one by one, and nor was their removal. A server with fewer than four cores, or with
 shared ones, still runs upkeep beside its readers, and now relies on the kernel's priorities alone.

@@ -35,6 +35,9 @@ compare the counts and not the medians. The second is a debug build.
 
 **No more reads are answered during the overload.** The disk was as busy before, and a client with time to spare retried the hits.
 
+Two more workloads passed, in one run each of that debug build. In `restart-in-outage.toml`, about 220,000 reads waited for the server, and it answered them
+in 4.5 s beside 40,000 new ones a second. The load tool was late meanwhile, and was probably the limit. `waves.toml` had a p99 of 1.2 ms in its worst wave.
+
 ## The options
 
 Only the chosen one was built.
@@ -50,7 +53,8 @@ Only the chosen one was built.
 
 The watchdog called a disk stalled only if *no* earlier call ended. It now times the oldest 48 together, and a write as a whole.
 `slow_disk_refuses_reads.py` then had all its 1,000 reads answered. `slow_disk_stops_appends.py` had no append refused in 100 s, but its
-tenant was slowed from 50 commits a second to between 13 and 47, since a write that takes under 4 s is still waited for.
+tenant was slowed from 50 commits a second to between 13 and 47. The merges of its inline layers waited for writes that took under 4 s.
+They now write behind, as flushes do, and it kept 46 to 49 commits a second. Each figure is from one run. Other jobs still wait for up to 4 s an extent.
 
 ## Wrong guesses
 

@@ -176,7 +176,8 @@ async fn write_within(
     let progress = JobProgress::new(attachment, input_bytes, 0);
     let turn = Turn::begin(attachment, Requester::InlineRun, memory_bytes, &progress);
     let audit = Audit::of_strata(inputs);
-    let mut output = RunWriter::new(attachment, Destination::DiskAndStore, input_bytes, audit);
+    // A slow disk would otherwise have every run released, and the commits slowed by their depth.
+    let mut output = RunWriter::new(attachment, Destination::StoreThenDisk, input_bytes, audit);
     output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
     let deltas = Vec::from_iter(inputs);
     merge::write_merged(&turn, &mut output, &view, &deltas, PageNo(0)).await?;

@@ -36,6 +36,8 @@ pub enum Destination {
     Pinned { is_local: bool },
     /// Uploaded, and kept on the disk too if there is room.
     DiskAndStore,
+    /// The same, but nothing waits for the disk. As a flush's, those writes may be dropped.
+    StoreThenDisk,
     /// Uploaded only, because few reads will want them.
     Store,
     /// Uploaded only, although reads at the tip will want them: they are written around the disk.
@@ -50,7 +52,9 @@ impl Destination {
     /// `None` if the cache does not see the layers.
     fn source(self) -> Option<Source> {
         match self {
-            Destination::Pinned { is_local: true } => Some(Source::Flush),
+            Destination::Pinned { is_local: true } | Destination::StoreThenDisk => {
+                Some(Source::Flush)
+            }
             Destination::Pinned { is_local: false } => Some(Source::FlushAroundDisk),
             Destination::DiskAndStore => Some(Source::Compaction),
             Destination::Store | Destination::AroundDisk => None,

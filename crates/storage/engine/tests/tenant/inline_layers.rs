@@ -11,6 +11,7 @@ use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{
     MINUTE, SECOND, Server, Setup, is_layer_write, outlast_old_indexes, settle, simulate,
 };
+use crate::timed_disk::TimedDisk;
 
 const ROUND_TRIP: Duration = Duration::from_millis(30);
 
@@ -47,6 +48,26 @@ fn a_flush_of_up_to_1_mib_takes_one_request_and_a_larger_one_takes_two() {
         server.wipe();
         checked.reattach(&server).await;
         checked.check_history().await;
+    });
+}
+
+/// The disk is not slow enough to count as stalled.
+#[test]
+fn the_merges_of_inline_runs_do_not_wait_for_a_slow_disk() {
+    simulate(async {
+        let wrap_files = |files| TimedDisk::wrap(files, 3 * SECOND);
+        let server = Server::new(Setup { wrap_files, ..distant() });
+        let mut checked = Checked::create(&server, "a").await;
+        let began = Instant::now();
+        // Whole pages need no base, so nothing here reads the disk.
+        for page in 0..2 * 32 + 16 {
+            let entries = checked.images([page]);
+            checked.try_append(entries, WAIT).await.unwrap();
+            checked.tenant.flush(None, WAIT).await.unwrap();
+        }
+        assert!(began.elapsed() < 3 * SECOND, "a write may have ended");
+        assert_eq!(server.metric("inline_merges_total"), 2);
+        checked.check_at(checked.tip()).await;
     });
 }
 
