@@ -51,4 +51,4 @@ Those reads now wait in the same kind of queue as a connection's, where tenants 
 | 0.5 s, or 1 s | 1 of 48, and the fixed seed | Reads from before the fault starve beneath newer ones. |
 | **2 s** | 0 of 72 | |
 
-The threshold was chosen on these seeds, half of whose clients give up after 2 s. It is no cure: a server should refuse what the disk cannot serve in time.
+The threshold was chosen on these seeds, half of whose clients give up after 2 s. It was no cure, and the server now [refuses what the disk cannot serve in time](refusing-misses.md).
