@@ -55,6 +55,37 @@ On the Xeon two connections fitted one thread all along, and three did not. Its 
    fell from 0.65 to 0.39 cores. Copying before checking gave 1.15 µs, prefetching to the second cache 1.1, and non-temporal hints 2.4.
 5. **A tenant's name is stored inline** up to 23 bytes. That was not timed by itself, and its functions had 0.04 cores.
 
+## Results
+
+**The goal of 3.5 cores was missed.** These are from the quarter soak on EPYC, at only 17,000 to 21,000 misses a second. Differences of 0.2 cores mean little.
+
+| | Read threads + submitters, cores | Median, ms | p99 |
+|---|--:|--:|--:|
+| As kept | 4.30 + 0.47 | 0.12 | 0.64 |
+| Each ring uses its own submitter | 4.67 + 0.92 | 0.12 | 0.64 |
+| A client queues 32 pages on a connection, and not 16 | 4.18 + 0.47 | 0.13 | 0.70 |
+| And light connections are packed too | 4.51 + 0.46 | 0.11 | 0.73 |
+| Threads are packed to 88%; to 112% | 4.10 + 0.44; 3.97 + 0.43 | 0.10; 0.14 | 0.53; 0.70 |
+| A backlog limit of 0.4 ms, and not 1 | 4.48 + 0.46 | 0.11 | 0.61 |
+
+On the Xeon it took 3.63 + 0.22 cores at 15,000 misses a second. Without packing that was 3.74 + 0.23, since the server had only six read threads.
+
+The gain comes in steps, because a connection is large. Two share a thread only if each needs under half of it. In the whole soak on EPYC, with
+38,000 misses a second and an earlier limit of 85%, none did: the read threads took 6.0 cores as before, and the submitters 0.67.
+
+Half of the reads, on the Xeon, took the following in single runs of 6 s. The new build also had under half of the misses, from other changes.
+
+| Read threads + submitters, cores | `7df73c89` | With packing |
+|---|--:|--:|
+| Packed pages | 2.31 + 0.25 | 1.62 + 0.11 |
+| `--secure` | 2.61 + 0.24 | 2.16 + 0.11 |
+| `--plain-pages`, on a busy host | 2.30 + 0.24 | 2.04 + 0.12 |
+
+**The first version harmed a flood's neighbours.** Every thread was behind, so each raised its demands by guesses, and connections moved
+to whichever had guessed lowest. The calm tenants' p99 in `flood-neighbour.toml` was 28 and 53 ms beside the flood of history, against 5.6 and
+under 2 before. Beside the flood of hits, on a busy host, it was 14 to 58 ms in four seconds with those guesses, and 5 to 17 in four without.
+A connection now moves only to a thread that has room.
+
 ## What lost, or was not built
 
 - **Packing light connections too.** In the model, an idle server then had all of them on one thread, and a sudden load waited 11 ms. Two
@@ -66,3 +97,5 @@ On the Xeon two connections fitted one thread all along, and three did not. Its 
   filling its pages.
 - **Deriving the frame's checksum from the stored ones** would save at most 0.04 cores, and **one buffer for a turn's answers** about as much.
 - **Keeping a page that was built for the horizon's sake** would hold a second base in memory, and a miss costs ten times what building does.
+
+Fat LTO and a profile-guided build have still not been timed.

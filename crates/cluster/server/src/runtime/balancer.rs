@@ -10,8 +10,8 @@
 //! whose demands are under 1 gets round its connections in that time.
 //!
 //! - A busy connection moves down to the first thread that has room for it.
-//! - Connections leave a full thread for the idlest, one at a time, for as long as that evens the load
-//!   out. In the end the busiest connection has a thread nearly to itself.
+//! - Connections leave a full thread for the idlest, one at a time, for as long as that has room and
+//!   the load evens out. In the end the busiest connection has a thread nearly to itself.
 //! - A thread that has been behind for a few milliseconds is full at once, whatever its average says.
 //! - A *light* connection has one read in a turn wherever it is, and would only wait among busy ones.
 //!   It never moves down, and leaves a thread that is half full.
@@ -132,7 +132,9 @@ impl ThreadLoad {
         let (at, other, _) = if own.most() > limit {
             let part = |it: &Demand| if own.time > limit { it.time } else { it.most() };
             let idlest = all.filter_map(joined).min_by(|a, b| part(&a.2).total_cmp(&part(&b.2)))?;
-            (part(&idlest.2) < part(&own) * (1.0 - MARGIN)).then_some(idlest)?
+            // Among threads that are all behind, demands are guesses, and would keep connections moving.
+            let has_room = part(&idlest.2.plus(-1.0, moving)) < SATURATED - MARGIN;
+            (has_room && part(&idlest.2) < part(&own) * (1.0 - MARGIN)).then_some(idlest)?
         } else if !is_light && now > connection.arrived + 2 * AVERAGE_OVER {
             // By now its average is true. No margin is needed, since fuller turns cost less for each read.
             let mut lower =

@@ -161,3 +161,13 @@ fn connections_that_do_not_quite_fit_together_are_parted_before_their_reads_are_
         assert!(outcome.p99_wait < 4 * ROUND, "{outcome:?}");
     }
 }
+
+/// A move delays a connection's reads, and a calm one must not pay that for its neighbours' flood.
+#[test]
+fn nothing_moves_once_a_flood_has_filled_every_thread() {
+    let mut rates = [45_000; 4 * THREADS];
+    rates[0] = 1000;
+    let mut model = Model::new(rates.len());
+    model.run(&rates, SECOND / 2);
+    assert_eq!(model.run(&rates, SECOND / 2).moves, 0);
+}
