@@ -132,6 +132,7 @@ and a *kept page* is a cached one.
 - [SQLite confirms only durable commits](sqlite-confirms-only-durable-commits.md)
 - [Several SQLite libraries in one process](sqlite-several-libraries.md)
 - [Prefetching](sqlite-prefetch.md)
+- [Web applications: caches, outages and restores](sqlite-applications.md)
 - [Exclusive mode is switched off](sqlite-exclusive-mode.md), by [one hook](sqlite-statement-hook.md)
 - [A thousand databases in one process](many-sqlite-databases.md)
 

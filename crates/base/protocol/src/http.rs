@@ -479,6 +479,12 @@ pub struct RouteAnswer {
     /// records or has lost touch with a move. The route may be used, but vouches for no log that is not durable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unconfirmed: bool,
+    /// The tenant's id, which restores keep. An unconfirmed route has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant_id: Option<TenantId>,
+    /// Set while the owner cannot reach the object store, so that nothing becomes durable.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub storeless: bool,
 }
 
 /// The query of `POST /v1/routes`.

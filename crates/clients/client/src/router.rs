@@ -287,7 +287,7 @@ impl Router {
             let mut answers: BTreeMap<_, _> = located?.into_iter().map(to_answer).collect();
             for name in names {
                 let answer = answers.remove(name).unwrap_or(Answer::Missing);
-                if let Answer::At { route: Route { cluster, .. }, .. } = answer {
+                if let Answer::At(RouteAnswer { route: Route { cluster, .. }, .. }) = answer {
                     self.controllers.stay_with(cluster);
                 }
                 self.remember(name, &answer, &tenants[name]);
@@ -304,7 +304,7 @@ impl Router {
             return;
         }
         let mut confirmed = self.shared.confirmed.lock();
-        if let Answer::At { is_confirmed: true, .. } = answer {
+        if let Answer::At(RouteAnswer { unconfirmed: false, .. }) = answer {
             confirmed.insert(name.clone(), answer.clone());
         } else {
             confirmed.remove(name);
@@ -317,9 +317,7 @@ impl Router {
 
 fn to_answer(located: Located) -> (TenantName, Answer) {
     match located {
-        Located::At(RouteAnswer { route, unconfirmed }) => {
-            (route.tenant.clone(), Answer::At { route, is_confirmed: !unconfirmed })
-        }
+        Located::At(answer) => (answer.route.tenant.clone(), Answer::At(answer)),
         Located::Undecided { undecided, corrupt } => (undecided, Answer::Undecided { corrupt }),
     }
 }
@@ -347,7 +345,12 @@ mod tests {
     {
         let pools = Pools::new(&ClientOptions::default());
         let tenant = Whereabouts::new("t".parse().unwrap(), 0, None);
-        let answer = Answer::At { route: route_to_nowhere(&tenant), is_confirmed: true };
+        let answer = Answer::At(RouteAnswer {
+            route: route_to_nowhere(&tenant),
+            unconfirmed: false,
+            tenant_id: None,
+            storeless: false,
+        });
         tenant.store_answer(1, &answer, &pools);
         let owner = tenant.owner().unwrap();
         assert_eq!(lookup_path([owner.clone()].into_iter(), None), "/v1/routes");

@@ -11,7 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use tidewell_auth::{Credentials, Token};
-use tidewell_protocol::http::Route;
+use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{ClusterId, Error, Generation, Lsn, TenantName};
 use tokio::sync::Notify;
@@ -94,7 +94,7 @@ impl Owner {
 /// What a lookup says about one name.
 #[derive(Clone, Debug)]
 pub(crate) enum Answer {
-    At { route: Route, is_confirmed: bool },
+    At(RouteAnswer),
     Undecided { corrupt: Option<String> },
     Missing,
 }
@@ -110,6 +110,8 @@ pub(crate) struct Whereabouts {
     rejected_token: Mutex<Option<Token>>,
     /// The serial number of the last lookup whose answer was taken.
     last_lookup: Mutex<u64>,
+    /// The last such answer that had a route.
+    pub last_route: Mutex<Option<RouteAnswer>>,
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
     /// The cluster that has given the last route.
@@ -144,6 +146,7 @@ impl Whereabouts {
             session,
             rejected_token: Mutex::new(None),
             last_lookup: Mutex::new(0),
+            last_route: Mutex::new(None),
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
             cluster: Mutex::new(None),
@@ -281,9 +284,10 @@ impl Whereabouts {
         let mut flag = self.is_confirmed.lock();
         let mut damage = None;
         *flag = match answer {
-            Answer::At { route, is_confirmed } => {
-                self.learn(route, *is_confirmed, pools);
-                *is_confirmed
+            Answer::At(answer) => {
+                self.learn(&answer.route, !answer.unconfirmed, pools);
+                *self.last_route.lock() = Some(answer.clone());
+                !answer.unconfirmed
             }
             Answer::Undecided { corrupt } => {
                 damage = corrupt.clone();
@@ -427,7 +431,12 @@ pub(crate) mod tests {
         assert!(waiting.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
 
         // Its records are then restored from a backup that still has the tenant.
-        let answer = Answer::At { route: route_to_nowhere(&tenant), is_confirmed: false };
+        let answer = Answer::At(RouteAnswer {
+            route: route_to_nowhere(&tenant),
+            unconfirmed: true,
+            tenant_id: None,
+            storeless: false,
+        });
         tenant.store_answer(2, &answer, &pools);
         assert_eq!(*observer.saw_confirmed_route.lock(), Some(false));
         assert!(matches!(tenant.last_answer(), (Some(_), false)));
@@ -436,7 +445,12 @@ pub(crate) mod tests {
     #[tokio::test]
     async fn a_route_that_is_forgotten_does_not_pass_for_a_denial() {
         let tenant = Whereabouts::new("t".parse().unwrap(), 0, None);
-        let answer = Answer::At { route: route_to_nowhere(&tenant), is_confirmed: true };
+        let answer = Answer::At(RouteAnswer {
+            route: route_to_nowhere(&tenant),
+            unconfirmed: false,
+            tenant_id: None,
+            storeless: false,
+        });
         tenant.store_answer(1, &answer, &Pools::new(&ClientOptions::default()));
         tenant.forget_owner();
         assert!(tenant.lookup_outcome().unwrap_err().code.is_retryable());

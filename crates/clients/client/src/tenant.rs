@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tidewell_protocol::http::Route;
+use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, TenantName};
 use tokio::sync::OnceCell;
@@ -157,6 +157,13 @@ impl Tenant {
             bound.map(|_| owner.route.clone()).ok_or_else(|| self.unsure())
         };
         backoff.retry(&router.controllers.name, Instant::now() + *deadline, attempt).await
+    }
+
+    /// What the controller last said of the handle's own tenant, if the handle means one yet. It sends nothing.
+    pub fn last_route(&self) -> Option<RouteAnswer> {
+        let own = (self.binding.cluster.get()?.0, *self.binding.incarnation.get()?);
+        let last = self.whereabouts.last_route.lock().clone();
+        last.filter(|it| (it.route.cluster, it.route.incarnation) == own)
     }
 
     pub(crate) fn has_confirmed_incarnation(&self) -> bool {

@@ -28,6 +28,7 @@ use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
+use crate::spare_caches::SpareCaches;
 
 /// What SQLite reads after each shared lock, to see whether its cache is still good.
 const VERSION_OFFSET: u64 = 24;
@@ -75,6 +76,7 @@ enum Stage {
 pub struct Connection {
     database: Database,
     runtime: &'static Runtime,
+    spare_caches: &'static SpareCaches,
     lock: Lock,
     draft: Draft,
     written_bytes: usize,
@@ -99,6 +101,7 @@ impl Connection {
         Ok(Connection {
             database: runtime.block_on(Database::open(process, address, may_create))?,
             runtime,
+            spare_caches: &process.spare_caches,
             lock: Lock::None,
             draft: Draft::default(),
             written_bytes: 0,
@@ -109,6 +112,16 @@ impl Connection {
             has_entry: false,
             overwrites_file: false,
         })
+    }
+
+    pub fn close(&mut self) {
+        self.let_other_writers_pass();
+        self.database.leave_cache(self.spare_caches);
+    }
+
+    /// Notes whether the program has been told that its tenant is gone.
+    pub fn set_told_of_end(&mut self, is_told: bool) {
+        self.database.may_follow = is_told;
     }
 
     /// `intent` matters only when a transaction begins.
@@ -267,6 +280,12 @@ impl Connection {
             _ if !has_journal && !this.is_only_counted()? => Err(Failure::NoJournal),
             // A rollback leaves its bytes in free pages. Were this a commit, its end would make the entry.
             Turn::Only | Turn::Last | Turn::Earlier if !this.is_counted()? => Ok(()),
+            Turn::Only | Turn::Last | Turn::Earlier
+                if this.draft.has_changes()
+                    && this.runtime.block_on(this.database.check_store()).is_err() =>
+            {
+                Err(Failure::Storeless)
+            }
             Turn::Only => this.commit(),
             Turn::Last => this.commit().map(|()| this.stage = Stage::Committed),
             Turn::Earlier => this.prepare(),

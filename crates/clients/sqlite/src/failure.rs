@@ -11,6 +11,10 @@ pub enum Failure {
     #[error("another connection has written since this transaction began")]
     Overtaken,
     #[error(
+        "the tenant's server cannot reach the object store, so nothing can be committed for now"
+    )]
+    Storeless,
+    #[error(
         "this database may be in exclusive mode, in which SQLite would keep an old snapshot; \
          run PRAGMA locking_mode=NORMAL, and then PRAGMA main.locking_mode=EXCLUSIVE"
     )]
@@ -52,7 +56,9 @@ pub enum Failure {
     Doomed,
     #[error("the extension has a bug, and panicked; open the database again")]
     Panicked,
-    #[error("{0}; if the tenant has been restored or created anew, open the database again")]
+    #[error(
+        "{0}; after a restore, retry; for a new tenant of the name or a past state, open the database again"
+    )]
     Gone(Error),
     #[error(transparent)]
     Cluster(Error),

@@ -1,7 +1,7 @@
 //! Fetches the rows that an index scan is about to look up, many at a time.
 //!
-//! SQLite asks for one page after another, so on a cold tenant each row would wait for the store by
-//! itself. Once two such rows were named by one index leaf, the entries around them are looked
+//! SQLite asks for one page after another, so each row would take a round trip, and on a cold tenant a
+//! wait for the store. Once two such rows were named by one index leaf, the entries around them are looked
 //! up in the same table, a level of its tree at a time. A wrong guess only fetches pages in vain.
 
 use std::collections::VecDeque;
@@ -25,8 +25,6 @@ pub struct IndexPrefetch {
     index_leaves: VecDeque<u32>,
     interior_pages: VecDeque<u32>,
     scan: Option<Scan>,
-    /// Whether a lookup of this transaction has waited for the store.
-    is_cold: bool,
 }
 
 /// The index leaf that named the last row to miss.
@@ -45,13 +43,12 @@ impl IndexPrefetch {
         page: Node<'_>,
         before: Fetched,
     ) {
-        self.is_cold |= snapshot.fetched.cold_lookups > before.cold_lookups;
         let has_missed = snapshot.fetched.requests > before.requests;
         if page.is(LEAF_INDEX) {
             remember(&mut self.index_leaves, number, REMEMBERED_INDEX_LEAVES);
         } else if page.is(INTERIOR_TABLE) {
             remember(&mut self.interior_pages, number, REMEMBERED_INTERIOR_PAGES);
-        } else if page.is(LEAF_TABLE) && self.is_cold && has_missed {
+        } else if page.is(LEAF_TABLE) && has_missed {
             let mut tree = Tree { snapshot, page_bytes: page.0.len() };
             if let Some(rowids) = self.next_rowids(&tree, page) {
                 let root = self.root_above(&tree, number);
@@ -61,7 +58,7 @@ impl IndexPrefetch {
     }
 
     pub fn end_transaction(&mut self) {
-        (self.scan, self.is_cold) = (None, false);
+        self.scan = None;
     }
 
     /// The rows on both sides, in an index, of the one for which `table_leaf` was read. Those that the

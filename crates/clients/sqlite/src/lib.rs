@@ -30,6 +30,7 @@ mod read_ahead;
 mod runtime;
 mod scan_pipeline;
 mod snapshot;
+mod spare_caches;
 mod spill;
 mod statement;
 mod temp_file;

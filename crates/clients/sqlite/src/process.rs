@@ -1,4 +1,4 @@
-//! What all the databases of a process share: a thread, and one client for each cluster.
+//! What all the databases of a process share: a thread, one client for each cluster, and spare caches.
 //!
 //! An open database has a session of that client, and no thread or socket of its own.
 
@@ -13,6 +13,7 @@ use tidewell_types::Error;
 
 use crate::address::Address;
 use crate::runtime::Runtime;
+use crate::spare_caches::SpareCaches;
 use crate::tokens::TokenFiles;
 
 /// Any statement can name a new cluster. A client that is forgotten lives on in its sessions.
@@ -22,6 +23,7 @@ pub struct Process {
     /// Its thread resends log and renews locks while the callers are elsewhere.
     pub runtime: Runtime,
     pub token_files: TokenFiles,
+    pub spare_caches: SpareCaches,
     clients: Mutex<HashMap<Cluster, Client>>,
 }
 
@@ -36,7 +38,12 @@ struct Cluster {
 impl Process {
     pub fn start(on_thread_start: fn()) -> Result<Process, Error> {
         let runtime = Runtime::start(on_thread_start)?;
-        Ok(Process { runtime, token_files: TokenFiles::default(), clients: Mutex::default() })
+        Ok(Process {
+            runtime,
+            token_files: TokenFiles::default(),
+            spare_caches: SpareCaches::default(),
+            clients: Mutex::default(),
+        })
     }
 
     /// The client for the cluster of an address. It has no token.

@@ -9,6 +9,7 @@
 //! read brings the stamp with it.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,8 @@ use crate::scan_pipeline::ScanPipeline;
 
 /// How often a slow read checks that the log still reaches its position.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
-const CHANGED_PAGES_WAIT: Duration = Duration::from_millis(500);
+/// How long it is worth waiting to learn which cached pages are still good.
+pub const CHANGED_PAGES_WAIT: Duration = Duration::from_millis(500);
 const MIN_PAGES_TO_KEEP: usize = 3;
 
 pub struct Snapshot {
@@ -62,13 +64,24 @@ impl Witness {
     }
 }
 
+/// What is left of a snapshot once its connection has closed.
+pub struct Remains {
+    base: Position,
+    witness: Witness,
+    cache: Cache<PageNo, Arc<Page>>,
+}
+
+impl Remains {
+    pub fn pages(&self) -> usize {
+        self.cache.len()
+    }
+}
+
 /// What has been asked of the cluster since the database was opened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fetched {
     pub pages: u64,
     pub requests: u64,
-    /// The requests for a single page that waited for the store.
-    pub cold_lookups: u64,
 }
 
 impl Snapshot {
@@ -85,6 +98,22 @@ impl Snapshot {
             read_ahead,
             fetched: Fetched::default(),
         }
+    }
+
+    /// Gives up the cache, unless no witness tells whose pages it has.
+    pub fn take_remains(&mut self) -> Option<Remains> {
+        let witness = self.witness.filter(|it| it.entry.is_some() && self.lsn == self.base.lsn)?;
+        Some(Remains {
+            base: self.base,
+            witness,
+            cache: mem::replace(&mut self.cache, new_cache(1)),
+        })
+    }
+
+    /// Becomes the snapshot that has left `remains`. It must be moved to the present before it is read.
+    pub fn resume(&mut self, Remains { base, witness, cache }: Remains) {
+        self.cache = cache;
+        self.move_to(base, Some(witness));
     }
 
     pub fn lsn(&self) -> Lsn {
@@ -230,8 +259,6 @@ impl Snapshot {
     /// Fetches pages into the cache, and returns the last of them.
     async fn load(&mut self, wanted: Vec<PageNo>) -> Result<Option<Arc<Page>>, Failure> {
         let pages = self.fetch(&wanted).await?;
-        self.fetched.cold_lookups +=
-            u64::from(matches!(&pages[..], [only] if only.waited_on_store));
         Ok(self.keep(wanted, pages))
     }
 

@@ -38,7 +38,7 @@ pub(crate) async fn locate(
     let route = lifecycle.wait_for_tenant(name, deadline, |placement| {
         placement.check_sound(name)?;
         let answer = placement.served_route(name, Instant::now());
-        let answer = answer.filter(|RouteAnswer { route, unconfirmed }| {
+        let answer = answer.filter(|RouteAnswer { route, unconfirmed, .. }| {
             // An old record knows nothing of the later tenants of its name. Its incarnation is
             // neither put in a URL nor held against one, unless the request names it or an earlier one.
             let may_be_for_later = asked.incarnation.is_none_or(|it| it > route.incarnation);

@@ -145,7 +145,7 @@ async fn an_attach_that_finds_damage_confirms_no_route_from_old_records() {
     let url = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
     eventually("the lookup tells of the damage", async || {
         let answer = reqwest::get(&url).await.unwrap().text().await.unwrap();
-        if let Ok(RouteAnswer { route, unconfirmed }) = serde_json::from_str(&answer) {
+        if let Ok(RouteAnswer { route, unconfirmed, .. }) = serde_json::from_str(&answer) {
             assert!(unconfirmed || route.generation >= answered, "{route:?} after {answered}");
         }
         answer.contains(r#""code":"corrupt""#)

@@ -92,7 +92,7 @@ async fn roll_back(rig: &Rig, head: String) {
 }
 
 #[tokio::test]
-async fn a_restore_ends_every_open_connection_and_says_to_open_the_database_again() {
+async fn after_a_restore_every_open_connection_fails_and_only_those_of_the_present_go_on() {
     let (rig, mut author) = start().await;
     let earlier = rig.head_key("shop").await;
     author.ok("INSERT INTO t VALUES ('given up');").await;
@@ -109,14 +109,21 @@ async fn a_restore_ends_every_open_connection_and_says_to_open_the_database_agai
     // This gets the position of the commit that was given up.
     rig.open("shop").await.ok("UPDATE stock SET value = value + 1;").await;
 
-    for shell in [&mut author, &mut idle, &mut amid, &mut past] {
+    for shell in [&mut author, &mut idle, &mut amid] {
         shell.fails(SUM, "disk I/O error").await;
         let why = shell.ok("PRAGMA tidewell_error;").await;
-        assert!(why.contains("open the database again"), "{why}");
-        assert!(shell.run("INSERT INTO t VALUES (0);").await.is_err());
-        shell.ok(".open file:shop?vfs=tidewell").await;
+        assert!(why.contains("after a restore, retry"), "{why}");
+        _ = shell.run("ROLLBACK;").await;
         assert_eq!(shell.ok(&format!("{SUM} {ROWS}")).await, "5049\n1");
     }
+    past.fails(SUM, "disk I/O error").await;
+    let why = past.ok("PRAGMA tidewell_error;").await;
+    assert!(why.contains("open the database again"), "{why}");
+    assert!(past.run("INSERT INTO t VALUES (0);").await.is_err());
+    past.ok(".open file:shop?vfs=tidewell").await;
+    assert_eq!(past.ok(&format!("{SUM} {ROWS}")).await, "5049\n1");
+    author.ok("INSERT INTO t VALUES (2);").await;
+    assert_eq!(idle.ok(ROWS).await, "1 2");
 }
 
 #[tokio::test]

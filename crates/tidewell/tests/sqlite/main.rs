@@ -1,5 +1,6 @@
 //! Stock SQLite with the extension, on clusters of real processes. `scripts/check-sqlite` runs it.
 
+mod applications;
 mod attached;
 mod bank;
 mod branches;

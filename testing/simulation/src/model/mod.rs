@@ -198,7 +198,7 @@ impl Name {
     /// Judges a route that was asked for once generation `answered` had answered.
     pub fn routed(
         &mut self,
-        RouteAnswer { route, unconfirmed }: RouteAnswer,
+        RouteAnswer { route, unconfirmed, .. }: RouteAnswer,
         answered: Generation,
     ) {
         count("done: routes checked");

@@ -5,6 +5,7 @@
 //! - A reader's snapshot has every commit that was confirmed before it began.
 //! - A writer's snapshot is the end of the log, so a writer first waits until all of that is durable.
 
+mod succession;
 mod writing;
 
 use std::time::Duration;
@@ -37,6 +38,10 @@ pub enum Intent {
 
 pub struct Database {
     link: Link,
+    url: String,
+    cache_pages: usize,
+    /// The program has been told that the tenant is gone, so a restored one may take its place.
+    pub may_follow: bool,
     timeout: Duration,
     is_past: bool,
     /// False if it was opened at a time from before entries had times, and so may be too old.
@@ -69,10 +74,13 @@ impl Database {
             None => (durable(marks), true),
             Some(past) => past::find(&link, past, address.timeout).await?,
         };
-        Ok(Database {
+        let mut database = Database {
             snapshot: Snapshot::new(link.tenant.clone(), at, address.cache_pages),
             lock: WriteLock::new(link.tenant.clone(), random()?),
             link,
+            url: address.url.clone(),
+            cache_pages: address.cache_pages,
+            may_follow: false,
             timeout: address.timeout,
             is_exact,
             is_past: address.past.is_some(),
@@ -82,18 +90,35 @@ impl Database {
             is_cache_stale: false,
             in_doubt: None,
             is_schema_in_doubt: false,
-        })
+        };
+        Box::pin(database.take_spare_cache(&process.spare_caches, marks)).await;
+        Ok(database)
     }
 
     /// Moves the snapshot to where a new transaction starts.
     pub async fn begin(&mut self, intent: Intent) -> Result<(), Failure> {
+        if self.may_follow && !self.is_past {
+            Box::pin(self.follow_restore()).await?;
+        }
         self.link.keep_fresh().await;
+        // The commit in doubt would have to be saved first.
+        if self.in_doubt.is_some() {
+            self.check_store().await?;
+        }
         match intent {
             _ if self.is_past => Ok(()),
             Intent::Write => self.begin_writing(Duration::MAX).await,
             Intent::Unknown if self.begin_retry().await? => Ok(()),
             _ => self.begin_reading().await,
         }
+    }
+
+    /// Fails while the controller says that the tenant's server cannot reach the store.
+    pub async fn check_store(&mut self) -> Result<(), Failure> {
+        if self.link.is_storeless {
+            self.link.keep_fresh().await;
+        }
+        if self.link.is_storeless { Err(Failure::Storeless) } else { Ok(()) }
     }
 
     async fn begin_reading(&mut self) -> Result<(), Failure> {

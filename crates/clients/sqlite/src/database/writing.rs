@@ -45,6 +45,9 @@ impl Database {
             }
             let marks = self.lock.acquire(PATIENCE).await?.ok_or(Failure::Locked)?;
             let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
+            if marks.durable != marks.ingested {
+                self.check_store().await?;
+            }
             let save = timeout(save_limit, self.save_through(marks.ingested.lsn, marks));
             let marks = save.await.map_err(|_| Failure::Locked)??;
             self.move_to_durable(marks).await?;
@@ -66,7 +69,7 @@ impl Database {
         // It may be a mere reader, which must not depend on the store.
         match self.begin_writing(RETRY_WINDOW).await {
             Ok(()) => self.lock.release_after(RETRY_HEAD_START).await,
-            Err(Failure::Locked | Failure::Overtaken) => return Ok(false),
+            Err(Failure::Locked | Failure::Overtaken | Failure::Storeless) => return Ok(false),
             Err(failure) => return Err(failure),
         }
         Ok(true)

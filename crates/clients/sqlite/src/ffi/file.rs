@@ -77,7 +77,13 @@ unsafe fn with(
 ) -> c_int {
     // SAFETY: see the top.
     shield(otherwise, || unsafe {
-        let outcome = (*file.cast::<File>()).guarded.call(otherwise, call);
+        let outcome = (*file.cast::<File>()).guarded.call(otherwise, |connection| {
+            let outcome = call(connection);
+            if let Err(Failure::Gone(_)) = outcome {
+                connection.set_told_of_end(true);
+            }
+            outcome
+        });
         // A connection recovers from a failure only when SQLite unlocks it.
         if outcome.is_err() {
             _ = keep_normal_mode(file);
@@ -201,6 +207,9 @@ unsafe fn set_disguise(file: *mut sqlite3_file, disguise: Option<Disguise>) {
         (*file.cast::<File>()).disguise = disguise;
         with(file, SQLITE_IOERR_LOCK, |connection| {
             connection.drop_cache_of_sqlite();
+            if let Some(Disguise::Decoy { .. }) = disguise {
+                connection.set_told_of_end(false);
+            }
             Ok(SQLITE_OK)
         });
     }
@@ -276,7 +285,7 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
         (*file.cast::<File>()).handle = null();
         authorizer::release((*file.cast::<File>()).chained);
         let code = with(file, SQLITE_IOERR_CLOSE, |connection| {
-            connection.let_other_writers_pass();
+            connection.close();
             Ok(SQLITE_OK)
         });
         file.cast::<File>().drop_in_place();
@@ -401,7 +410,6 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         let (SQLITE_LOCK_SHARED, Some(schema)) = (level, schema(file)) else { return code };
         match code {
             SQLITE_OK => on_shared_lock(&schema),
-            SQLITE_BUSY => code,
             _ => match schema_check::decoy_for(&schema, code) {
                 None => schema_check::code_of_refusal(&schema, code),
                 decoy => {
@@ -506,7 +514,9 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
                 // After "busy" SQLite would leave the transaction open, although a database that it
                 // has synced can no longer undo a further change. And if that is a kind of "busy" at
                 // which it rolls back, a program that repeats its commit is told that it succeeded.
-                Failure::Locked | Failure::Overtaken if is_late => failure.after_others(),
+                Failure::Locked | Failure::Overtaken | Failure::Storeless if is_late => {
+                    failure.after_others()
+                }
                 _ => explain(Some(&schema), failure),
             })?;
             if turn == Turn::UnderSuperJournal {

@@ -28,6 +28,7 @@ pub fn report(library: Library, tenant: &str, failure: &Failure, otherwise: c_in
         matches!(otherwise, SQLITE_IOERR_READ | SQLITE_IOERR_WRITE | SQLITE_IOERR_FSTAT);
     let code = match failure {
         Failure::Locked | Failure::Overtaken => return SQLITE_BUSY,
+        Failure::Storeless => SQLITE_BUSY,
         Failure::TooLarge(_) => SQLITE_FULL,
         Failure::Cluster(error) if error.code == ErrorCode::Full => SQLITE_FULL,
         Failure::TemporaryFile(kind, _) if is_full(*kind) => SQLITE_FULL,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewell_auth::Subject;
 use tidewell_protocol::control::Obstacle;
-use tidewell_protocol::http::{Route, RouteAnswer};
+use tidewell_protocol::http::{Health, Route, RouteAnswer};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
@@ -60,7 +60,10 @@ impl Placement {
         let is_leaving =
             tenant.predecessor() == Some(owner) || self.sightings.is_handing_over(name, owner);
         let may_have_left = is_leaving && !self.sightings.is_recent(owner.server, now);
-        Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() || may_have_left })
+        let unconfirmed = tenant.is_unconfirmed() || may_have_left;
+        let tenant_id = tenant.token_rule.filter(|_| !unconfirmed).map(|it| it.id);
+        let storeless = self.roster.health(owner.server, now) == Health::Storeless;
+        Some(RouteAnswer { route, unconfirmed, tenant_id, storeless })
     }
 
     pub(super) fn route_of(

@@ -1,0 +1,48 @@
+# SQLite under a web application
+
+A trial with Django, by a model, found three faults. A warm query for 1,000 rows by index took 1,119 round trips,
+and again on each new connection. Workers hung in their commits in an outage of the store. And after a restore,
+persistent connections failed for ever. The tests are in `crates/tidewell/tests/sqlite/applications.rs`.
+
+## Round trips
+
+[Prefetching along an index](sqlite-prefetch.md#rows-by-index) began only after a read had waited for the store. That condition
+is gone. Of the designs for a cache, only the second was built.
+
+| Option | Verdict |
+|---|---|
+| One cache that open connections share | They are at different snapshots, so each page would need the range of commits for which it holds, and each read a lock. |
+| **A closed connection leaves its cache to the next** | The next checks it as an idle connection checks its own, so it needs no new rule. Connections that are open together still fetch for themselves. |
+
+These counts are for 1,000 rows of 1,000 bytes, each on a page of its own. No time was measured, and Django was not run again.
+
+| Of a warm table of 97,000 rows | Before | After |
+|---|---|---|
+| A process's first connection | 1,020 pages in 1,018 requests | 1,060 pages in 34 requests |
+| Its next connection | The same again | No page |
+
+Rows that lie only four pages apart used to pass for a scan, which fetched 3,649 pages in 25 requests. They now take
+under 1,200 pages, in under 60 requests.
+
+## Outages
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The server refuses the write lock | PostgreSQL's role rests on that lock too, and a refusal means that another writer has it. |
+| A shorter wait for a commit | The commit would be in doubt, and not refused. |
+| **The route says `storeless`, and the extension refuses the commit before it sends it** | A connection asks for its route every two seconds anyway. |
+
+The refusal comes at the commit and not at the lock, so that a `BEGIN IMMEDIATE` that only reads still works. It is `SQLITE_BUSY`,
+which programs already know to mean that nothing has happened. A server notices an outage only when its own requests fail, so
+the first commits still wait.
+
+A connection whose commit is in doubt is busy too, even for a query. To let it read what is durable would be faster, but the
+manual tells a program to look on that connection whether its commit has happened. It would then repeat work that is saved later.
+
+## Restores
+
+A route names the tenant's id, which a restore keeps and a new tenant does not. Once a connection has reported that its tenant is
+gone, each new transaction looks for a tenant of that id. To go on without any failure would hide the restore from a program
+that keeps what it has read.
