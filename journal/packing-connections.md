@@ -84,7 +84,18 @@ Half of the reads, on the Xeon, took the following in single runs of 6 s. The ne
 **The first version harmed a flood's neighbours.** Every thread was behind, so each raised its demands by guesses, and connections moved
 to whichever had guessed lowest. The calm tenants' p99 in `flood-neighbour.toml` was 28 and 53 ms beside the flood of history, against 5.6 and
 under 2 before. Beside the flood of hits, on a busy host, it was 14 to 58 ms in four seconds with those guesses, and 5 to 17 in four without.
-A connection now moves only to a thread that has room.
+A connection now moves only to a thread that has room. These runs had that, no LTO, and phases cut to 8 s. The host withheld up to 0.2 cores.
+
+| The calm tenants' p99 in each run, ms | `7df73c89` | With packing |
+|---|--:|--:|
+| `flood-neighbour`: before the floods | 1.1; 1.6 | 25; 1.1 |
+| Beside hits | 8.3; 10 | 7.9; 1.6 |
+| Beside misses | 3.2; 4.6 | 3.4; 2.8 |
+| Beside history | 5.6; 4.6 | 4.6; 3.5 |
+| `neighbour`: asking | 0.47; 0.49; 0.32 | 1.4; 0.46; 0.41 |
+| Writing | 0.28; 0.31; 0.25 | 0.58; 0.55; 0.25 |
+
+The 25 ms were not explained.
 
 ## What lost, or was not built
 
