@@ -113,6 +113,7 @@ and a *kept page* is a cached one.
 - [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
 - [There is one leader, and one owner who answers](one-leader.md)
 - [A planned change loses nothing](planned-changes.md)
+- [A planned move is one commit](one-commit-moves.md)
 - [A request has one meaning](one-meaning-for-a-request.md), and
   [a refusal means that nothing changed](refusals.md)
 - [A list says when it is incomplete](incomplete-lists.md)

@@ -1,5 +1,7 @@
 # One way to end an attachment as planned
 
+Moves have since been [redesigned](one-commit-moves.md). Deletions, restores and stops are as described here.
+
 ## The problem
 
 Independent tests, by models, lost acknowledged WAL in migrations, drains, deletions, restores and

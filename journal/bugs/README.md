@@ -607,7 +607,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A stall that all servers shared hid a server's own, and prolonged its verdict](a-shared-stall-hid-a-servers-own.md)
 - [A standby passed its share of the link](a-standby-passed-its-share-of-the-link.md)
 - [A stopping server's refusal outlasted its restart](a-stopping-servers-refusal-outlasted-it.md)
-- [A tenant stopped if its move lost the last controller](a-move-without-its-leader-stopped-the-tenant.md) (partly open)
+- [A tenant stopped if its move lost the last controller](a-move-without-its-leader-stopped-the-tenant.md)
 - [A tenant with a busy writer could never be moved](a-busy-writer-could-never-be-moved.md)
 - [After a failover, the flush of an acknowledged append was a `conflict`](a-resent-mark-was-a-conflict.md)
 - [After a move, a full tenant's WAL could not be withdrawn](withdraw-failed-after-a-move.md)
@@ -637,7 +637,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md) (open)
 - [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md)
 - [An unforced move dropped WAL that was sent early](an-unforced-move-dropped-early-wal.md)
-- [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md) (open)
+- [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md)
 - [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md)
 - [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (partly open)
 - [A token opened an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)

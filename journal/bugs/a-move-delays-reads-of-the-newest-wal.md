@@ -1,6 +1,6 @@
 # A move delays reads of the newest WAL
 
-This bug is open, and no fix has been tried.
+It was fixed by [making a move one commit](../one-commit-moves.md).
 
 ## Who found it
 

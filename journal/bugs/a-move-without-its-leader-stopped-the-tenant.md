@@ -41,5 +41,5 @@ heartbeats.
 
 Only a client that knows the target's address is served. The client library, and so SQLite, learn routes
 from a controller alone, and wait for one as before. The old owner could forward them, if the call for
-the hand-over told it the target's route. That has not been built.
-`the_library_follows_a_move_that_was_finished_without_a_controller` is expected to fail.
+the hand-over told it the target's route. That came with
+[the redesign of moves](../one-commit-moves.md), which also removed the notice.

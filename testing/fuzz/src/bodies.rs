@@ -47,7 +47,7 @@ macro_rules! status {
     };
 }
 pub const HEARTBEAT: &str = concat!(
-    r#"{"server":1,"session":7,"serial":0,"stamp":5,"checked":[["t",2]],
+    r#"{"server":1,"session":7,"serial":0,"checked":[["t",2]],
     "ended":[{"tenant":"t","generation":2,"had_opened":true,"was_stopped":false}],
     "receipts":[["t",{"generation":1,
     "nonce":"00000000000000000000000000000009","attach_number":1,"number":2}]],
@@ -84,7 +84,7 @@ const KINDS: &[Kind] = &[
     (
         "reply",
         parses::<HeartbeatReply>,
-        r#"{"renewed":{"serial":2,"stamp":5,"changes":[["t",3],["u",null]],"try_store":false,"unix_ms":9}}"#,
+        r#"{"renewed":{"serial":2,"changes":[["t",3],["u",null]],"try_store":false,"unix_ms":9}}"#,
     ),
     ("detach", parses::<Detach>, r#"{"tenant":"t","generation":1}"#),
     ("stop", parses::<Stop>, r#"{"tenant":"t","generation":1,"session":7}"#),

@@ -12,7 +12,7 @@ use tidewell_index::{
 };
 use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
 use tidewell_store::Store;
-use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, TenantSettings};
+use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, ServerId, TenantSettings};
 
 use crate::bucket::{self, tenant};
 use crate::{Target, paused};
@@ -80,11 +80,12 @@ fn search(index: &Index, store: &Store) {
 }
 
 async fn edit(owner: &mut Committer, store: &Store) {
-    for plan in [flush, merge_oldest, image, collect] {
+    for plan in [flush, merge_oldest, image, collect, hand_over] {
         if owner.commit(plan(owner)).await.is_ok() {
             let (stored, held) = (read_head(store, &tenant()).await.unwrap(), owner.index());
             assert!(stored.map().iter().eq(held.map().iter()));
             assert_eq!((stored.durable(), stored.horizon()), (held.durable(), held.horizon()));
+            assert_eq!(stored.header().successor, held.header().successor);
             assert_eq!(stored.map().layer_count(), held.map().layer_count());
         }
     }
@@ -101,6 +102,10 @@ fn flush(owner: &Committer) -> Edit {
     let start = owner.index().durable().lsn;
     let end = Lsn(start.0.saturating_add(10));
     Edit { marks: vec![Mark { lsn: end, digest: Digest(1) }], ..add(owner, start, end) }
+}
+
+fn hand_over(owner: &Committer) -> Edit {
+    Edit { successor: Some(ServerId(7)), ..flush(owner) }
 }
 
 fn merge_oldest(owner: &Committer) -> Edit {
@@ -165,6 +170,8 @@ async fn seeds() -> Vec<Vec<u8>> {
     while !bucket.keys().iter().any(|key| key.ends_with(keys::CHUNK_SUFFIX)) {
         commit(flush).await;
     }
+    seeds.push(bucket::dump(&bucket));
+    commit(hand_over).await;
     seeds.push(bucket::dump(&bucket));
     force(&store, Generation(2), TenantChange::Delete { grace: None }).await.unwrap();
     seeds.push(bucket::dump(&bucket));

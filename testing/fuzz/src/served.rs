@@ -177,10 +177,19 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             ("server POST /v1/internal/publish-heat", subject),
+            ("server POST /v1/internal/expect", r#"{"tenant":"t","generation":2,"session":7}"#),
             (
-                "server POST /v1/internal/hand-over",
+                "server POST /v1/internal/flush",
                 r#"{"tenant":"t","generation":1,"is_being_removed":false}"#,
             ),
+            (
+                "server POST /v1/internal/hand-over",
+                r#"{"tenant":"t","generation":1,"session":7,"id":1,"successor":{"tenant":"t",
+                "cluster":"00000000000000000000000000000001","incarnation":1,"generation":2,
+                "server":1,"address":"","url":""}}"#,
+            ),
+            ("server GET /v1/tenants/t/route", ""),
+            ("server POST /v1/internal/prolong", r#"{"tenant":"t","generation":1,"from":5}"#),
             ("server POST /v1/internal/attach", attach),
             ("server POST /v1/internal/detach", r#"{"tenant":"t","generation":2}"#),
             ("server POST /v1/internal/warm", r#"{"tenant":"t","incarnation":1}"#),

@@ -8,6 +8,7 @@ pub mod ancestry;
 pub mod branches;
 pub mod election;
 pub mod eras;
+pub mod hand_over;
 pub mod index;
 pub mod lapse;
 pub mod race;

@@ -101,6 +101,17 @@ pub struct World {
     highest_opened_in_term: u8,
     /// The generation whose attach replaced a released head.
     released_heir: u8,
+    hand_over: Option<HandOver>,
+}
+
+/// The last index of an owner that has named its successor (rule 20).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct HandOver {
+    generation: u8,
+    /// What is left of the owner's last lease.
+    lease_ticks: u8,
+    /// What is left of the successor's wait, once that has attached.
+    wait_ticks: Option<u8>,
 }
 
 impl Attachment {
@@ -167,8 +178,12 @@ impl Model for Leases {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("no replaced owner can answer", |_, world: &World| {
-            let mut open = world.attachments.iter().filter(|it| it.phase == Phase::Open);
+        vec![Property::always("no replaced owner can answer", |model: &Leases, world: &World| {
+            let is_limited = model.flaw != Some(Flaw::RenewedAfterHandOver);
+            let gone = world.hand_over.filter(|it| it.lease_ticks == 0 && is_limited);
+            let mut open = world.attachments.iter().filter(|it| {
+                it.phase == Phase::Open && gone.is_none_or(|gone| gone.generation != it.generation)
+            });
             open.all(|it| it.lease_ticks == 0 || it.generation >= world.highest_opened)
         })]
     }

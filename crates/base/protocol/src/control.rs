@@ -7,7 +7,7 @@
 //! | To | The leader sends |
 //! |---|---|
 //! | fail a tenant over | [`Attach`] beside a revocation, and a lease once that is effective |
-//! | move it | [`Warm`], [`HandOver`], [`Attach`], [`Detach`], and then a lease |
+//! | move it | [`Warm`], [`Expect`], [`Flush`], [`HandOver`], [`Attach`], [`Detach`], and then a lease |
 //! | create or undelete it | [`Attach`], [`Commit`], and then a lease |
 //! | restore it | [`Stop`], [`Attach`], [`Commit`], and then a lease |
 //! | delete it | [`Stop`], [`Attach`], [`Commit`], [`Purge`] at least twice, and [`Detach`] |

@@ -82,13 +82,6 @@ impl Revocation {
     /// The most names in one revocation.
     pub const MOST_NAMES: usize = 4000;
 
-    /// What an attachment that has opened and ended writes to say so (S6). Its successor knows the
-    /// notice by its id, so the way in which that is derived must never change.
-    pub fn notice(tenant: &TenantName, generation: Generation) -> Revocation {
-        let id = xxhash_rust::xxh3::xxh3_128(format!("{tenant}/{}", generation.0).as_bytes());
-        Revocation { id: RevocationId(id), names: [(tenant.clone(), generation)].into() }
-    }
-
     /// Whether it revokes this attachment.
     pub fn covers(&self, tenant: &TenantName, generation: Generation) -> bool {
         self.names.get(tenant).is_some_and(|&highest| generation <= highest)

@@ -4,6 +4,8 @@
 //! tenant that was asked about meanwhile, in one request for each token. Only a route check, for
 //! which a caller waits although nothing has failed, has a request of its own.
 //!
+//! If the controller does not answer, an owner that has said `moved` is asked for its successor.
+//!
 //! One tenant at a time whose requests fail is *watched*: the controller holds its lookup until the
 //! route changes. So a client of one tenant does not poll, and thousands of them cost the leader one
 //! request each. While its watches are in vain, they are made ever more rarely.
@@ -25,7 +27,7 @@ use tidewell_protocol::peers::Peers;
 use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, TenantName};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::backoff::Backoff;
 use crate::controllers::Controllers;
@@ -284,6 +286,12 @@ impl Router {
             for tenant in names.iter().flat_map(|name| tenants[name].values()) {
                 tenant.was_token_refused.store(is_refused, SeqCst);
             }
+            if located.is_err() && !is_refused {
+                let askers = Vec::from_iter(tenants.values().flat_map(Askers::values).cloned());
+                let token = &token;
+                let ask = |it| async move { _ = self.ask_former_owner(it, token, serial).await };
+                stream::iter(askers).for_each_concurrent(LOOKUPS_AT_ONCE, ask).await;
+            }
             let mut answers: BTreeMap<_, _> = located?.into_iter().map(to_answer).collect();
             for name in names {
                 let answer = answers.remove(name).unwrap_or(Answer::Missing);
@@ -297,6 +305,24 @@ impl Router {
             }
         }
         Ok(())
+    }
+
+    /// Takes the route to the server that the tenant's owner has handed it over to, if there is one.
+    async fn ask_former_owner(
+        &self,
+        tenant: Arc<Whereabouts>,
+        token: &Option<Token>,
+        serial: u64,
+    ) -> Option<()> {
+        let owner = tenant.owner().filter(|it| it.has_left.swap(false, Relaxed))?;
+        let Route { tenant: name, cluster, incarnation, url, .. } = &owner.route;
+        let call = Call::new(Method::GET, format!("/v1/tenants/{name}/route?cluster={cluster}"))
+            .looking_up_with(token.clone());
+        let answer = timeout(LOOKUP_TIMEOUT, self.http.send(&call, call.url(url).ok()?)).await;
+        let answer = RouteAnswer { unconfirmed: true, ..answer.ok()?.ok()? };
+        (answer.route.incarnation == *incarnation).then(|| {
+            tenant.store_answer(serial, &Answer::At(answer), self.pools());
+        })
     }
 
     fn remember(&self, name: &TenantName, answer: &Answer, askers: &Askers) {

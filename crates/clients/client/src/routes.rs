@@ -1,6 +1,7 @@
 //! Where each tenant is, and the highest generation that this client has seen of it.
 //!
-//! That generation never falls. A cached route is dropped only on the controller's word, so reads
+//! That generation never falls. A cached route is dropped only on the word of the controller or of its own
+//! server, so reads
 //! and log go on while the controller is down.
 
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use crate::token_groups::Membership;
 pub(crate) struct Owner {
     pub route: Route,
     pub retry_budget: Arc<RetryBudget>,
+    /// Whether it has answered `moved`, and so may know of a successor.
+    pub has_left: AtomicBool,
     /// How many pages have been asked of it and not answered.
     open_pages: AtomicUsize,
     reads: Arc<Pool>,
@@ -360,6 +363,7 @@ impl Whereabouts {
         Arc::new(Owner {
             route: route.clone(),
             retry_budget: pools.retry_budget(route),
+            has_left: false.into(),
             open_pages: 0.into(),
             reads: pools.get(route, Lane::Read, group),
             flood: pools.get(route, Lane::Flood, group),

@@ -385,7 +385,10 @@ impl Tenant {
                 self.accept(owner, marks.generation)?;
                 return Err(Setback::Refused(error, Some(marks)));
             }
-            Response::Refused { error, marks: None } => return Err(self.setback(error)),
+            Response::Refused { error, marks: None } => {
+                owner.has_left.fetch_or(error.code == ErrorCode::Moved, SeqCst);
+                return Err(self.setback(error));
+            }
             Response::Pong => return Err(misfit(owner)),
         }
         Ok(response)

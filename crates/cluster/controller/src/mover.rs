@@ -1,31 +1,30 @@
 //! Moves tenants while they are in use.
 //!
-//! The owner publishes what is hot, the target fetches that, the owner flushes, and the target fetches
-//! that too. The target then attaches, and all the while the owner serves. Only then is the owner told
-//! to end, which opens the target. From the start of that flush, the owner acknowledges only what it saves.
+//! This prepares a move, with nothing paused: the owner publishes what is hot, the target fetches that
+//! and is told to expect the tenant, and the owner flushes. The name's state machine does the rest, from
+//! the owner's last commit on (rule 20).
 //!
-//! The warming only makes the pause short, so it may fail. But the move is called off unless the flush
+//! The warming only makes the first reads quick, so it may fail. But the move is given up unless the flush
 //! is confirmed, or if the target takes no calls or has no room.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
+use tidewell_protocol::control::{Expect, Obstacle, Prolong, WARM_LIMIT};
 use tidewell_protocol::http::{Migrate, Route, TenantState};
 use tidewell_types::{
-    Error, ErrorCode, Generation, Incarnation, Revocation, RevocationId, ServerId, TenantName,
+    Error, ErrorCode, Generation, Incarnation, Revocation, RevocationId, SERVING_LEASE, ServerId,
+    TenantName,
 };
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::health::Probed;
 use crate::lifecycle::Lifecycle;
-use crate::placement::{Balancer, Move, Placement};
+use crate::placement::{Balancer, Flushed, Move, Placement};
 use crate::roster::Run;
-use crate::tenant::{Owner, Tenant, obstacle_error};
+use crate::tenant::{Event, Owner, Tenant, obstacle_error, unflushed_move};
 
-/// Writers wait meanwhile.
-const LAST_WARM_LIMIT: Duration = Duration::from_secs(1);
 const ORDER_POLL: Duration = Duration::from_millis(100);
 const REBALANCE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -55,13 +54,22 @@ impl Lifecycle {
                 }
                 preparation.grant(name, request.server)?;
                 let was_unconfirmed = placement.tenant(name).is_some_and(Tenant::is_unconfirmed);
-                placement.migrate(name, request, now).map(|()| Some(was_unconfirmed))
+                placement
+                    .migrate(name, request, &preparation, now)
+                    .map(|it| Some((was_unconfirmed, it)))
             });
-            let Some(was_unconfirmed) = moved.await?? else {
+            let Some((was_unconfirmed, hand_over)) = moved.await?? else {
                 sleep(ORDER_POLL).await;
                 continue;
             };
-            match self.state_once_served(name, deadline).await? {
+            self.keep_owner_reading(name, preparation.flushed);
+            let state = self.state_once_served(name, deadline).await?;
+            let failure =
+                |it: &mut Placement| it.tenant(name)?.hand_over_failure(hand_over?).cloned();
+            if let Some(why) = self.ledger.with(failure).await? {
+                return Err(why);
+            }
+            match state {
                 state if state.server == request.server => return Ok(state),
                 // The record was old, and mending it undid the move.
                 _ if was_unconfirmed => {}
@@ -73,9 +81,12 @@ impl Lifecycle {
         }
     }
 
-    /// Does what comes before the attach, and returns the owner that has handed over. The caller must
-    /// have begun a preparation.
-    async fn prepare_move(&self, name: &TenantName, to: &Migrate) -> Result<Option<Owner>, Error> {
+    /// Does what comes before the hand-over, if the move needs one.
+    async fn prepare_move(
+        &self,
+        name: &TenantName,
+        to: &Migrate,
+    ) -> Result<Option<Flushed>, Error> {
         let look = self.ledger.with(|placement| {
             let route = placement.prepare_move(name, to, Instant::now())?;
             let run = |server| placement.roster().run(server);
@@ -89,23 +100,58 @@ impl Lifecycle {
             return Err(Error::unavailable(format!("server {} takes no calls", to.server)));
         }
         _ = timeout(self.timing.handover, self.servers.publish_heat(&route)).await;
-        self.warm(&target, &route, WARM_LIMIT + self.timing.handover).await?;
+        self.warm(&target, &route).await?;
+        self.announce(&target, name).await?;
         let server = owner.server;
         let is_leaving =
             self.ledger.without_waiting(|it| it.roster().leaving().contains(&server))?;
-        if is_leaving {
+        let flush = self.while_in_touch(&owner, self.servers.flush(&owner, &route, is_leaving));
+        let can_commit = flush.await.map_err(|why| unflushed_move(server, name, why))?;
+        if !can_commit && !is_leaving {
+            return Err(unflushed_move(server, name, "the store did not confirm a commit in time"));
+        } else if !can_commit {
             self.try_store(&target, &route).await?;
         }
-        let hand_over = self.servers.hand_over(&owner, &route, is_leaving);
-        let flushed = self.while_in_touch(&owner, hand_over).await;
-        flushed.map_err(|why| {
-            Error::unavailable(format!(
-                "server {server} could not flush {name} ({why}); only force moves it without that"
-            ))
+        Ok(Some(Flushed { owner: Owner { server, generation: route.generation }, can_commit }))
+    }
+
+    /// Tells the target to expect the tenant, so that the move needs no leader once it has begun.
+    async fn announce(&self, target: &Run, name: &TenantName) -> Result<(), Error> {
+        let server = target.server;
+        let order = self.ledger.without_waiting(|placement| {
+            let Route { tenant, generation, .. } = placement.successor_route(name, server)?;
+            Some(Expect { tenant, generation, session: placement.roster().session(server)? })
         })?;
-        // Every page that has changed lately needs the new layer, so nearly every first read does.
-        self.warm(&target, &route, LAST_WARM_LIMIT).await?;
-        Ok(Some(Owner { server, generation: route.generation }))
+        let not_ready = || Error::unavailable(format!("server {server} cannot take {name} now"));
+        let order = order.ok_or_else(not_ready)?;
+        self.while_in_touch(target, self.servers.expect(target, &order))
+            .await
+            .map_err(Error::unavailable)
+    }
+
+    /// Prolongs the last lease of an owner that is handing over, for as long as its successor says that
+    /// it has not attached. So a store that is slow or down stops no reads. A quick move needs no call.
+    fn keep_owner_reading(&self, name: &TenantName, flushed: Option<Flushed>) {
+        let Some(Flushed { owner, .. }) = flushed else { return };
+        let (ledger, servers, name) = (self.ledger.clone(), self.servers.clone(), name.clone());
+        tokio::spawn(async move {
+            loop {
+                sleep(SERVING_LEASE / 4).await;
+                let parties = ledger.without_waiting(|it| it.parties_to_hand_over(&name, owner));
+                let Ok(Some((old, new, expected))) = parties else { return };
+                let prolong = async {
+                    let (tenant, generation) = (name.clone(), owner.generation);
+                    let mut order = Prolong { tenant, generation, from: None };
+                    order.from = Some(servers.prolong(&old, &order).await.ok()?);
+                    let asked = Instant::now();
+                    servers.still_expects(&new, &expected).await.ok()?.then_some(())?;
+                    let event = Event::Prolonged(owner, asked);
+                    ledger.without_waiting(|it| it.apply(&name, event, Instant::now())).ok()?;
+                    servers.prolong(&old, &order).await.ok()
+                };
+                _ = timeout(SERVING_LEASE, prolong).await;
+            }
+        });
     }
 
     /// Has the target read the tenant's head, if the move would replace an attach that rests only on
@@ -129,8 +175,8 @@ impl Lifecycle {
         })
     }
 
-    /// Fails unless the target can write to the store. An owner that is being removed hands over
-    /// without a commit, and could then take no append for as long as the target cannot attach.
+    /// Fails unless the target can write to the store. An owner that is being removed stops even
+    /// if it cannot commit, and nobody would then serve the tenant for as long as the store is down.
     async fn try_store(&self, target: &Run, route: &Route) -> Result<(), Error> {
         // This revokes nothing. If it is left behind, it is removed as any other revocation is.
         let id = xxh3_128_with_seed(route.tenant.as_str().as_bytes(), route.generation.0);
@@ -145,9 +191,9 @@ impl Lifecycle {
     }
 
     /// Fails only if the target would refuse the attach too.
-    async fn warm(&self, target: &Run, route: &Route, limit: Duration) -> Result<(), Error> {
+    async fn warm(&self, target: &Run, route: &Route) -> Result<(), Error> {
         let server = target.server;
-        match timeout(limit, self.servers.warm(target, route)).await {
+        match timeout(WARM_LIMIT + self.timing.handover, self.servers.warm(target, route)).await {
             // It is not the user's token that is refused, so the user may try again.
             Ok(Err(why)) if why.code == ErrorCode::Unauthorized => Err(Error::unavailable(
                 format!("server {server} refuses the controller's calls: {why}"),
@@ -194,16 +240,20 @@ impl Lifecycle {
         let mut preparation = self.ledger.without_waiting(|it| it.begin_preparation(tenant))?;
         preparation.flushed = self.prepare_move(tenant, &to).await?;
         preparation.stored = self.stored_generation(tenant, &to).await?;
+        let flushed = preparation.flushed;
         let made = self.ledger.with(move |placement| {
             let now = Instant::now();
             let is_prepared = placement.admit_move(tenant, &to, &preparation, now)?;
-            Ok::<_, Error>(is_prepared && placement.make(planned, now))
+            Ok::<_, Error>(is_prepared && placement.make(planned, &preparation, now))
         });
         if made.await?? {
+            self.keep_owner_reading(tenant, flushed);
             self.metrics.balanced.inc();
             let deadline = Instant::now() + self.timing.operation;
             // The next round waits for this one, and an unreadable index may never be attached.
-            let is_moving = |it: &Tenant| it.is_between_owners() && !it.is_unattachable();
+            let is_moving = |it: &Tenant| {
+                it.successor().is_some() || it.is_between_owners() && !it.is_unattachable()
+            };
             let has_ended =
                 |it: &mut Placement| Ok((!it.tenant(tenant).is_some_and(is_moving)).then_some(()));
             self.ledger.wait_for(tenant, deadline, has_ended).await?;

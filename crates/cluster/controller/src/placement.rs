@@ -17,7 +17,6 @@ mod room;
 mod routes;
 mod saving;
 mod sessions;
-mod sightings;
 mod standby_table;
 mod standbys;
 mod survey;
@@ -30,19 +29,20 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use tidewell_protocol::control::{Load, Obstacle, Outcome};
+use tidewell_resources::SuspendDetector;
 use tidewell_types::{Error, Generation, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
 use self::census::Census;
 pub(crate) use self::census::CensusPage;
+pub(crate) use self::hand_overs::{Flushed, Preparation};
 use self::leases::LeaseLists;
 use self::placed::Placed;
 pub(crate) use self::revocations::RELIANCE;
 use self::revocations::Revocations;
 use self::room::Room;
 use self::saving::Unsaved;
-use self::sightings::Sightings;
 use self::standby_table::Standbys;
 pub(crate) use self::tickets::Ticketed;
 use self::tickets::Tickets;
@@ -71,7 +71,7 @@ pub(crate) struct Placement {
     pub(crate) tickets: Tickets,
     /// Each [`Preparation`] holds a copy of its tenant's entry.
     preparations: HashMap<TenantName, Arc<hand_overs::Rivals>>,
-    sightings: Sightings,
+    suspensions: SuspendDetector,
 
     // These follow from `tenants`, and `apply` keeps them so.
     /// The tenants that each server is to own, with their weights.
@@ -106,7 +106,7 @@ impl Placement {
             tickets: Tickets::new(fastrand::Rng::with_seed(policy.seed).u64(..)),
             claims_end: now + policy.timing.silence,
             roster: Roster::new(saved.servers, policy.timing, now),
-            sightings: Sightings::new(policy.machine_clocks, now),
+            suspensions: SuspendDetector::new(policy.machine_clocks),
             policy,
             generation_floor: Generation(0),
             tenants: BTreeMap::new(),

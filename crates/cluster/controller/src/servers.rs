@@ -14,10 +14,11 @@ use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_BATCH_PATH, ATTACH_PATH, Attach, BATCH_LIMIT, BOOT_HEADER, CHECK_RESTORE_PATH,
-    COMMIT_PATH, CheckRestore, Commit, DETACH_PATH, Detach, HAND_OVER_PATH, HandOver, INSPECT_PATH,
-    Inspect, LIST_REVOCATIONS_PATH, NEEDS_PURGE_PATH, Obstacle, Outcome, PROBE_PATH,
-    PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
-    STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
+    COMMIT_PATH, CheckRestore, Commit, DETACH_PATH, Detach, EXPECT_PATH, Expect, FLUSH_PATH, Flush,
+    HAND_OVER_PATH, HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH, NEEDS_PURGE_PATH,
+    Obstacle, Outcome, PROBE_PATH, PROLONG_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, Prolong,
+    PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STILL_EXPECTS_PATH, STOP_PATH, Stop,
+    WARM_PATH, WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{
     ClusterQuery, ErrorBody, LayersQuery, Route, TargetQuery, TenantState, TenantUsage,
@@ -78,10 +79,23 @@ impl Servers {
             Action::Inspect => {
                 post(INSPECT_PATH).json(&Inspect { tenant, receipts }).timeout(LISTING_LIMIT)
             }
-            Action::Attach { session, purpose, force, restores } => post(ATTACH_PATH)
-                .json(&Attach { tenant, generation, session, purpose, receipts, force, restores }),
+            Action::Attach { session, purpose, force, restores, last_root } => post(ATTACH_PATH)
+                .json(&Attach {
+                    tenant,
+                    generation,
+                    session,
+                    purpose,
+                    receipts,
+                    force,
+                    restores,
+                    last_root,
+                }),
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Stop { session } => post(STOP_PATH).json(&Stop { tenant, generation, session }),
+            Action::HandOver { session, id, successor } => {
+                let successor = successor.map(|it| *it);
+                post(HAND_OVER_PATH).json(&HandOver { tenant, generation, session, id, successor })
+            }
             Action::Commit { session, change } => {
                 post(COMMIT_PATH).json(&Commit { tenant, generation, session, change, unix_ms })
             }
@@ -295,18 +309,28 @@ impl Servers {
         self.send(target.server, self.post_to(target, WARM_PATH).json(&warm)).await
     }
 
-    pub(crate) async fn hand_over(
+    pub(crate) async fn expect(&self, target: &Run, order: &Expect) -> Result<(), Error> {
+        self.send(target.server, self.post_to(target, EXPECT_PATH).json(order)).await
+    }
+
+    pub(crate) async fn still_expects(&self, target: &Run, order: &Expect) -> Result<bool, Error> {
+        self.send(target.server, self.post_to(target, STILL_EXPECTS_PATH).json(order)).await
+    }
+
+    pub(crate) async fn prolong(&self, owner: &Run, order: &Prolong) -> Result<u64, Error> {
+        self.send(owner.server, self.post_to(owner, PROLONG_PATH).json(order)).await
+    }
+
+    /// Says whether the owner has been able to commit.
+    pub(crate) async fn flush(
         &self,
         owner: &Run,
         route: &Route,
         is_being_removed: bool,
-    ) -> Result<(), Error> {
-        let order = HandOver {
-            tenant: route.tenant.clone(),
-            generation: route.generation,
-            is_being_removed,
-        };
-        self.send(owner.server, self.post_to(owner, HAND_OVER_PATH).json(&order)).await
+    ) -> Result<bool, Error> {
+        let order =
+            Flush { tenant: route.tenant.clone(), generation: route.generation, is_being_removed };
+        self.send(owner.server, self.post_to(owner, FLUSH_PATH).json(&order)).await
     }
 
     fn post_to(&self, run: &Run, path: &str) -> RequestBuilder {

@@ -10,7 +10,8 @@
 //! Deleted ──────┘◄───────── Purging
 //! ```
 //!
-//! A move, a failover, a restart or a lost attachment leads back to `Attaching`. These always hold:
+//! A failover, a restart or a lost attachment leads back to `Attaching`. So does a planned move, by way
+//! of `HandingOver`. These always hold:
 //!
 //! - The generation never falls, and rises with every new attach. So an answer to a call of any
 //!   other generation is late, and changes nothing.
@@ -23,14 +24,15 @@ mod job;
 mod receipts;
 mod step;
 
-use tidewell_protocol::control::{Change, Head, Obstacle, RetiredIndex};
+use tidewell_protocol::control::{Change, EncodedRoot, Head, Obstacle, RetiredIndex};
+use tidewell_protocol::http::Route;
 use tidewell_types::{ClusterId, Error, Generation, Incarnation, Receipt, ServerId, TokenRule};
 use tokio::time::Instant;
 
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::job::{Expected, FinishedJob, Job, JobId, Request, Retirement};
 use self::receipts::Receipts;
-pub(crate) use self::step::{Context, Event};
+pub(crate) use self::step::{Context, Event, unflushed_move};
 use crate::records::{Life, TenantRecord};
 
 /// One name. Only [`Tenant::step`] changes its state.
@@ -50,6 +52,8 @@ pub(crate) struct Tenant {
     receipts: Receipts,
     resend: Resend,
     finished_job: Option<Box<FinishedJob>>,
+    /// The id of the last hand-over that its owner did not confirm, and why.
+    failed_hand_over: Option<Box<(u64, Error)>>,
     /// Why the last call settled nothing, for those who wait in vain.
     last_failure: Option<Error>,
     /// The server that a user chose.
@@ -68,6 +72,8 @@ pub(crate) enum TenantState {
     Fencing { takeover: Box<Takeover>, head: Box<Head>, since: Instant },
     /// The leader renews its owner's lease.
     Serving { incarnation: Incarnation },
+    /// Its owner is making its last commit (rule 20). A refusal restores the `former_pin`.
+    HandingOver { incarnation: Incarnation, order: Box<HandOver>, former_pin: Option<ServerId> },
     /// Its owner is flushing and ending, before a deletion or a restore (rule 11).
     Stopping { incarnation: Incarnation, job: Box<Job> },
     /// The attachment has been ordered to replace `head`. Only a release has no job.
@@ -76,6 +82,16 @@ pub(crate) enum TenantState {
     Purging { tombstone: Tombstone, sweeps_left: u8, rests_until_unix_ms: Option<u64> },
     /// It had a released tombstone or no index when it was last read.
     Deleted(Tombstone),
+}
+
+/// The order with which a planned move begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct HandOver {
+    pub(crate) id: u64,
+    pub(crate) to: ServerId,
+    /// `None` if the owner cannot commit, and is only to stop.
+    pub(crate) successor: Option<Route>,
+    pub(crate) since: Instant,
 }
 
 /// Whether writers may hold acknowledged log that an owner has lost. A deletion or a restore would
@@ -104,6 +120,9 @@ pub(crate) struct Takeover {
     has_ended: bool,
     /// The parent's index that lists this attachment as a borrower, if it is to make a branch.
     loan: Option<Receipt>,
+    /// Whether the head may name its server, which then needs no leader to open it (S6).
+    may_open_alone: bool,
+    last_root: Option<EncodedRoot>,
 }
 
 /// What an attach is for.
@@ -122,6 +141,8 @@ struct Predecessor {
     owner: Owner,
     /// Whether this leader has checked it, and so goes on renewing it (S2).
     is_checked: bool,
+    /// As [`Tenant::handing_over_since`].
+    handing_over_since: Option<Instant>,
 }
 
 /// One attachment of a tenant.
@@ -147,6 +168,8 @@ impl Takeover {
             refused_by: None,
             has_ended: false,
             loan: None,
+            may_open_alone: false,
+            last_root: None,
         })
     }
 
@@ -167,6 +190,7 @@ impl Tenant {
             Life::Attaching(incarnation) => {
                 let mut takeover = Takeover::new(Goal::Serve { incarnation, is_checked: false });
                 takeover.refused_by = record.refused_by;
+                takeover.may_open_alone = record.refused_by.is_none();
                 TenantState::Attaching(takeover)
             }
             Life::Deleted => TenantState::Deleted(Tombstone {
@@ -187,6 +211,7 @@ impl Tenant {
             // An earlier leader may just have failed it over.
             resend: Resend::Due,
             finished_job: None,
+            failed_hand_over: None,
             last_failure: None,
             pin: record.pin,
         }
@@ -250,6 +275,7 @@ impl Tenant {
         match (&self.state, self.takeover().map(|it| &it.goal)) {
             (TenantState::Unchecked { incarnation }, _)
             | (TenantState::Serving { incarnation }, _)
+            | (TenantState::HandingOver { incarnation, .. }, _)
             | (TenantState::Stopping { incarnation, .. }, _)
             | (_, Some(Goal::Serve { incarnation, .. })) => Some(*incarnation),
             _ => None,
@@ -266,7 +292,9 @@ impl Tenant {
     /// The attachment whose lease the leader renews (S2).
     pub(crate) fn lease_holder(&self) -> Option<Owner> {
         match self.state {
-            TenantState::Serving { .. } | TenantState::Stopping { .. } => Some(self.newest()),
+            TenantState::Serving { .. }
+            | TenantState::HandingOver { .. }
+            | TenantState::Stopping { .. } => Some(self.newest()),
             _ => self.takeover()?.renewed_predecessor(),
         }
     }
@@ -280,7 +308,45 @@ impl Tenant {
         }
     }
 
-    /// The owner that is handing the tenant over.
+    /// The server to which its owner has been ordered to hand it over, until that is settled.
+    pub(crate) fn successor(&self) -> Option<ServerId> {
+        let TenantState::HandingOver { order, .. } = &self.state else { return None };
+        Some(order.to)
+    }
+
+    /// The server on which it ends up, unless something fails.
+    pub(crate) fn destination(&self) -> ServerId {
+        self.successor().unwrap_or(self.server)
+    }
+
+    /// If this owner is handing over, a time by which its successor had not attached.
+    pub(crate) fn handing_over_since(&self, owner: Owner) -> Option<Instant> {
+        match &self.state {
+            TenantState::HandingOver { order, .. } => {
+                (owner == self.newest()).then_some(order.since)
+            }
+            _ => self.takeover()?.predecessor.filter(|it| it.owner == owner)?.handing_over_since,
+        }
+    }
+
+    /// Why the hand-over with this id has failed, if it has.
+    pub(crate) fn hand_over_failure(&self, id: u64) -> Option<&Error> {
+        self.failed_hand_over.as_deref().filter(|it| it.0 == id).map(|it| &it.1)
+    }
+
+    /// Whether the newest attachment may be serving, although the leader has not opened it.
+    pub(crate) fn may_open_alone(&self) -> bool {
+        self.takeover().is_some_and(|it| it.may_open_alone)
+    }
+
+    /// The generation of its next attach.
+    pub(crate) fn next_generation(&self, floor: Generation) -> Generation {
+        let proven = self.receipts.all().iter().map(|it| it.generation).max();
+        let highest = self.generation.max(proven.unwrap_or_default()).max(floor);
+        Generation(highest.0.saturating_add(1))
+    }
+
+    /// The owner that is being replaced, and is to be asked to end.
     pub(crate) fn predecessor(&self) -> Option<Owner> {
         Some(self.takeover()?.predecessor?.owner)
     }
@@ -292,7 +358,7 @@ impl Tenant {
 
     /// Whether a planned move may take it. A change that has begun is left to finish.
     pub(crate) fn is_movable(&self) -> bool {
-        self.is_between_owners() || self.is_at_rest()
+        self.is_between_owners() || self.is_at_rest() || self.successor().is_some()
     }
 
     /// Whether it has an owner, and is not being moved or changed.

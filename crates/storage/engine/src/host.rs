@@ -7,13 +7,14 @@
 //! | [`slot`] | Takes one attachment from its attach to its end. |
 //! | [`attach`], [`change`] | Write the attach index, and the commit that creates or deletes a tenant. |
 //! | [`departures`] | Ends attachments as planned, after a last flush. |
-//! | [`notices`] | Finishes a move that has lost its leader. |
+//! | [`arrivals`] | Finishes a move to this server that has lost its leader. |
 //! | [`leases`] | Renews and checks the leases of all attachments. |
 //! | [`standby`] | Keeps the hot data of other servers' tenants on the disk. |
 //! | [`warming`] | Fetches a tenant's hot data before it moves here. |
 //! | [`memory`] | Balances memory between the cache and the log. |
 
 mod alone;
+mod arrivals;
 mod attach;
 mod change;
 mod departures;
@@ -21,7 +22,6 @@ mod images;
 mod leases;
 mod leftovers;
 mod memory;
-mod notices;
 mod orders;
 mod outcome;
 mod registry;
@@ -39,8 +39,9 @@ use crossbeam_utils::sync::ShardedLock;
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_protocol::control::Ended;
+use tidewell_protocol::http::Route;
 use tidewell_store::Store;
-use tidewell_types::{Generation, Incarnation, Receipt, Redo, TenantName};
+use tidewell_types::{Generation, Incarnation, Receipt, Redo, TenantName, TokenRule};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
@@ -76,7 +77,9 @@ pub struct Host {
     awaiting_lease: watch::Sender<usize>,
     /// The attachments whose end the leader has yet to hear of.
     unreported_ends: Mutex<BTreeMap<(TenantName, Generation), Ended>>,
-    hand_overs: Mutex<BTreeMap<TenantName, departures::HandOver>>,
+    expected: Mutex<HashMap<TenantName, arrivals::Expected>>,
+    /// Where tenants have been handed over to, for clients that can reach no controller.
+    forwards: Mutex<HashMap<TenantName, Arc<(Route, TokenRule)>>>,
     /// Whether the last flushes have begun, after which no attachment may open.
     is_shutting_down: AtomicBool,
     /// The last generation of each name that has opened and ended, until a call's answer takes it.
@@ -133,7 +136,8 @@ impl Host {
             verified_sources: Mutex::default(),
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
-            hand_overs: Mutex::default(),
+            expected: Mutex::default(),
+            forwards: Mutex::default(),
             warmed: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
             last_opened: Mutex::default(),

@@ -8,7 +8,7 @@
 //! A longer append is [parsed twice](parse), and only a few batches are kept at a time. The first pass
 //! works out what the records will take, which is [admitted](crate::write::admission) before the second
 //! [pass](shards) begins. An append that no memtable can take, or that has a drop, is
-//! [written through](write_through). So is every append after a [last flush](crate::write::last_flush).
+//! [written through](write_through). So is every append while [`DurableOnly`](crate::state::writer::DurableOnly) exists.
 
 mod parse;
 mod shards;

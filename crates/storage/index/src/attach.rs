@@ -8,12 +8,14 @@
 use futures::future::BoxFuture;
 use tidewell_resources::{Charge, Meter};
 use tidewell_store::{Store, Tries, Version};
-use tidewell_types::{Generation, IndexState, Nonce, Receipt, TenantName};
+use tidewell_types::{Generation, IndexState, Nonce, Receipt, ServerId, TenantName};
 
 use crate::clock::Tenure;
 use crate::commit::Committer;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
-use crate::index::{Header, Index, IndexBudget, LayerMap, NoRoom, Root, first_number_after_loss};
+use crate::index::{
+    Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_root, first_number_after_loss,
+};
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
 use crate::stored::{Creation, Head, Indexes};
@@ -40,6 +42,9 @@ pub struct AttachOptions<'a> {
     pub most_lost_races: Option<u32>,
     /// Awaited after each read of the head, before that head is replaced.
     pub consent: Option<&'a Consent<'a>>,
+    /// The root of the confirmed index with which the former owner has handed over. Only an attach can
+    /// follow that, so the first try does without reading the head (rule 20).
+    pub last_root: Option<&'a [u8]>,
 }
 
 /// Resolves once the head with this receipt may be replaced.
@@ -89,6 +94,7 @@ pub struct Attached {
     /// The strata, if the chunks have been read already.
     map: Option<LayerMap>,
     replaced_released: bool,
+    named_successor: Option<ServerId>,
 }
 
 /// Becomes the owner of a name in `generation`, however long that takes. The name may have no
@@ -100,12 +106,13 @@ pub async fn attach(
     store: &Store,
     tenant: &TenantName,
     generation: Generation,
-    options: AttachOptions<'_>,
+    mut options: AttachOptions<'_>,
 ) -> Result<Attached, AttachError> {
     let indexes = Indexes { store, tenant, tries: Tries::ForEver };
     let mut lost_number = None;
     for _ in 0..options.most_lost_races.unwrap_or(u32::MAX) {
         let mut root = Box::new(Box::pin(read_base(indexes, generation, options)).await?);
+        options.last_root = None;
         let memory = reserve(options.budget, root.memory_bytes())?;
         let map = Box::pin(load_early(indexes, &root, options)).await?;
         if let Some(consent) = options.consent {
@@ -113,6 +120,7 @@ pub async fn attach(
         }
         // After a loss an owner may still be answering, whatever an older index says.
         let replaced_released = root.header.is_released && options.force.is_none();
+        let named_successor = root.header.successor.filter(|_| options.force.is_none());
         root.header = root.header.attached(generation, Nonce(store.nonce()));
         let now = Tenure::begin(&root.header.timeline).now(store);
         let durable = root.header.durable().lsn;
@@ -127,6 +135,8 @@ pub async fn attach(
             indexes.create_name_key().await;
         }
         let confirmed = match options.force {
+            // The former owner has not used the number, and a rival's attach index is never deleted.
+            None if named_successor.is_some() => create(indexes, &root).await,
             None => create_attach_index(indexes, &root).await,
             Some(_) => Box::pin(create_forced_indexes(indexes, &mut root)).await,
         };
@@ -139,18 +149,24 @@ pub async fn attach(
                 leader_unix_ms: 0,
                 map,
                 replaced_released,
+                named_successor,
             });
         }
     }
     Err(AttachError::Contended)
 }
 
+/// Returns the ETag of the new index, if that is stored.
+async fn create(indexes: Indexes<'_>, root: &Root) -> Option<Version> {
+    match indexes.create(&root.header, &root.encode().into()).await {
+        Creation::Stored(version) => Some(version),
+        Creation::Taken(_) => None,
+    }
+}
+
 /// Returns the ETag of the new index, if that has become the head.
 async fn create_attach_index(indexes: Indexes<'_>, root: &Root) -> Option<Version> {
-    let Creation::Stored(version) = indexes.create(&root.header, &root.encode().into()).await
-    else {
-        return None;
-    };
+    let version = create(indexes, root).await?;
     // The number may have been used and deleted long ago, so only a listing shows who won.
     let (head, _) = indexes.store.retry_forever(|| indexes.list_head()).await?;
     (head == root.header.number).then_some(version)
@@ -172,6 +188,16 @@ async fn read_base(
     options: AttachOptions<'_>,
 ) -> Result<Root, AttachError> {
     let Indexes { store, tenant, .. } = indexes;
+    if let Some(Ok(root)) = options.last_root.map(decode_root)
+        && let Root { header, .. } = &root
+        && header.successor.is_some()
+        && header.tenant() == tenant
+        && options.force.is_none()
+        && (store.first_generation()..generation).contains(&header.generation)
+        && let Ok(None) = indexes.check_receipts(header, options.receipts).await
+    {
+        return Ok(root);
+    }
     let examined = store.retry_forever(|| indexes.examine(options.receipts)).await;
     admit(&examined, options.force)?;
     let root = match examined.head {
@@ -267,6 +293,11 @@ impl Attached {
     /// answer (rule S6).
     pub fn replaced_released(&self) -> bool {
         self.replaced_released
+    }
+
+    /// The server that the former head named as its owner's successor (rule 20).
+    pub fn named_successor(&self) -> Option<ServerId> {
+        self.named_successor
     }
 
     /// Reads the chunks, however long that takes, to go on with the index as it is. It writes nothing.

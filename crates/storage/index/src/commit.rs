@@ -12,7 +12,9 @@ use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
 use tidewell_store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
-use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings, TimeRun, UsageCounts};
+use tidewell_types::{
+    Generation, Lsn, Malformed, Mark, ServerId, TenantSettings, TimeRun, UsageCounts,
+};
 
 use crate::borrowers::write_borrower_key;
 use crate::clock::Tenure;
@@ -23,7 +25,7 @@ use crate::index::{
 };
 use crate::ledger::{Ledger, Names, NewObject};
 use crate::ownership::HeadChecker;
-use crate::stored::{Creation, Indexes};
+use crate::stored::{Creation, Indexes, TAIL_BYTES};
 use crate::sweep::Sweeper;
 use crate::upload::{MOST_INLINE_BYTES, Uploaded};
 
@@ -61,6 +63,8 @@ pub struct Edit {
     /// The time of the entry at the horizon, if the edit collects the stratum that ends with it.
     /// Without it that entry counts as being as late as any in the stratum.
     pub horizon_entry: Option<TimeRun>,
+    /// Makes this the attachment's last commit, and names the server that is to follow (rule 20).
+    pub successor: Option<ServerId>,
 }
 
 /// Why a commit was not confirmed.
@@ -165,6 +169,14 @@ impl Committer {
         &self.index
     }
 
+    /// The root of that index for [`AttachOptions::last_root`](crate::AttachOptions::last_root), unless
+    /// it is so large that the successor had better read it.
+    pub fn encode_root(&self) -> Option<Bytes> {
+        let map = self.index.map();
+        Some(encode_root(self.index.header(), map.chunks(), map.top()))
+            .filter(|root| root.len() as u64 <= TAIL_BYTES)
+    }
+
     /// The source of names for new layers.
     pub fn names(&self) -> Names {
         Names(self.ledger.clone())
@@ -225,6 +237,7 @@ impl Committer {
             lend: edit.lend.as_deref(),
             returned: &returned,
             horizon_entry: edit.horizon_entry,
+            successor: edit.successor,
             now: self.tenure.now(&self.store),
         };
         let names = self.names();

@@ -18,7 +18,7 @@ use crate::index::{
 use crate::keys;
 
 /// Nearly every root fits in this much of the end of its object.
-const TAIL_BYTES: u64 = 64 << 10;
+pub(crate) const TAIL_BYTES: u64 = 64 << 10;
 /// The size assumed for an index object that has not been listed.
 pub(crate) const USUAL_INDEX_BYTES: u64 = 16 << 10;
 const CHUNK_READS_IN_FLIGHT: usize = 64;

@@ -137,9 +137,7 @@ async fn attaches_that_wait_for_the_store_leave_the_http_port_to_clients() {
     http.get(state).send().await.unwrap().error_for_status().unwrap();
 }
 
-/// A known issue: the target serves, but only a controller can tell the library where that is.
 #[tokio::test]
-#[should_panic(expected = "the library finds the target")]
 async fn the_library_follows_a_move_that_was_finished_without_a_controller() {
     let rig = Rig::start(2).await;
     let mut shop = rig.create("shop", 0).await;

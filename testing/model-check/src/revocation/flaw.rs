@@ -39,8 +39,10 @@ pub enum Flaw {
     AnyLowerEndCounts,
     /// S6: the end of an attachment that never opened spares the wait.
     UnopenedEndCounts,
-    /// S6: a leader's revocation is taken for the owner's notice of its end.
-    AnyRevocationIsANotice,
+    /// S6: a successor opens by itself as soon as it has attached.
+    SuccessorDoesNotWait,
+    /// S6: an owner that has handed over answers for as long as its lease is renewed.
+    RenewedAfterHandOver,
     /// S7: an owner commits a release and goes on answering.
     ServesAfterRelease,
     /// S7: an attachment that could not open commits a release.

@@ -2,8 +2,8 @@
 
 use super::RequestKind::{Extension, HalfRestart, Renewal, Restart, UnreadExtension};
 use super::{
-    Attachment, Flaw, LEASE_TICKS, Leases, Phase, Request, RequestKind, Revocation, WAIT_TICKS,
-    World,
+    Attachment, Flaw, HandOver, LEASE_TICKS, Leases, Phase, Request, RequestKind, Revocation,
+    WAIT_TICKS, World,
 };
 
 /// The name of a step, for counterexamples and for the test that each path is reached.
@@ -36,7 +36,8 @@ pub enum Step {
     ExtendsLease,
     IsRenewed,
     Opens,
-    OpensOnNotice,
+    HandsOver,
+    OpensAsSuccessor,
     ReportsEnd,
     CommitsRelease,
 }
@@ -111,6 +112,10 @@ impl Steps<'_> {
                 count_down(&mut attachment.lease_ticks);
                 attachment.request.iter_mut().for_each(|it| count_down(&mut it.lease_ticks));
             }
+            if let Some(hand_over) = &mut world.hand_over {
+                count_down(&mut hand_over.lease_ticks);
+                hand_over.wait_ticks.iter_mut().for_each(count_down);
+            }
             if let Some(revocation) = world.revocation.as_mut().filter(|_| is_waiting) {
                 count_down(&mut revocation.wait_ticks);
             }
@@ -175,7 +180,12 @@ impl Steps<'_> {
             let keeps_release = self.has(Flaw::AttachKeepsRelease);
             self.add(Step::AttachLands, |world| {
                 world.attachments[at].phase = Phase::Confirmed;
-                world.head_generation = generation;
+                let replaced = std::mem::replace(&mut world.head_generation, generation);
+                let names_it =
+                    |it: &&mut HandOver| [it.generation; 2] == [replaced, generation - 1];
+                if let Some(hand_over) = world.hand_over.as_mut().filter(names_it) {
+                    hand_over.wait_ticks = Some(WAIT_TICKS);
+                }
                 if world.is_head_released {
                     world.released_heir = generation;
                 }
@@ -188,7 +198,7 @@ impl Steps<'_> {
         if let Some(step) = self.reason_to_list(attachment) {
             self.send(step, at, Renewal);
         }
-        self.open_on_notice(at, attachment);
+        self.open_as_successor(at, attachment);
         if generation == self.model.attachments {
             // Nothing follows the highest generation, so its own lease cannot matter.
             if request.is_some() {
@@ -205,14 +215,13 @@ impl Steps<'_> {
         }
     }
 
-    /// Opens the attachment with no leader and no lease, if its predecessor has given notice (S6).
-    fn open_on_notice(&mut self, at: usize, Attachment { generation, phase, .. }: Attachment) {
-        let has_notice = self.world.highest_reported_end + 1 == generation
-            || self.has(Flaw::AnyRevocationIsANotice)
-                && self.revocation_of(generation - 1).is_in_store;
-        if phase == Phase::Confirmed && has_notice {
+    /// Opens the attachment with no leader and no lease, if the index that it replaced names it (S6).
+    fn open_as_successor(&mut self, at: usize, Attachment { generation, phase, .. }: Attachment) {
+        let named = self.world.hand_over.filter(|it| it.generation + 1 == generation);
+        let has_waited = |ticks| ticks == 0 || self.has(Flaw::SuccessorDoesNotWait);
+        if phase == Phase::Confirmed && named.and_then(|it| it.wait_ticks).is_some_and(has_waited) {
             let is_last = generation == self.model.attachments;
-            self.add(Step::OpensOnNotice, |world| {
+            self.add(Step::OpensAsSuccessor, |world| {
                 world.attachments[at].phase = Phase::Open;
                 if is_last {
                     world.attachments[at] = Attachment::default();
@@ -325,6 +334,11 @@ impl Steps<'_> {
                 world.attachments[at] = Attachment::default();
                 world.highest_reported_end = world.highest_reported_end.max(generation);
             });
+        }
+        let is_owner = phase == Phase::Open && self.world.head_generation == generation;
+        if is_owner && self.world.hand_over.is_none() {
+            let hand_over = HandOver { generation, lease_ticks: LEASE_TICKS, wait_ticks: None };
+            self.add(Step::HandsOver, |world| world.hand_over = Some(hand_over));
         }
         let may_release = phase == Phase::Open || self.has(Flaw::UnopenedReleases);
         if may_release && self.world.head_generation == generation {

@@ -4,6 +4,7 @@ mod ancestry;
 mod branches;
 mod election;
 mod eras;
+mod hand_over;
 mod index;
 mod lapse;
 mod race;

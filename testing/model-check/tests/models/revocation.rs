@@ -14,7 +14,7 @@ fn no_replaced_owner_has_a_lease_on_any_path() {
         visit_all(&Leases { attachments, flaw: None }, |(step, _), _| _ = taken.insert(*step));
         for step in [
             Step::Opens,
-            Step::OpensOnNotice,
+            Step::OpensAsSuccessor,
             Step::ListedAfterReportedEnd,
             Step::ListedAfterRevocation,
             Step::ListedOverReleasedHead,
@@ -48,7 +48,8 @@ fn every_flaw_is_caught() {
         NoWait,
         ReliesOnInherited,
         OpensUnconfirmed,
-        AnyRevocationIsANotice,
+        SuccessorDoesNotWait,
+        RenewedAfterHandOver,
         ServesAfterRelease,
     ];
     let with_three = [AnyLowerEndCounts, UnopenedEndCounts, UnopenedReleases, AttachKeepsRelease];

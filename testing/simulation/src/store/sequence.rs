@@ -146,12 +146,17 @@ impl IndexSequence {
                     generation: root.generation,
                     ancestry: root.ancestry.clone(),
                     released: false,
+                    successor: None,
                     ..head.clone()
                 };
                 let is_successor = root.generation > head.generation && *root == copy;
                 demand!(is_successor, "Fencing", "an attach made {root:?} from {head:?}");
             }
-            Some(_) => {}
+            Some(head) => demand!(
+                head.successor.is_none(),
+                "Fencing",
+                "the owner of {tenant} committed index {number} after it had handed over"
+            ),
         }
     }
 }

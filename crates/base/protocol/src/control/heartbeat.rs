@@ -27,9 +27,6 @@ pub const EAGER_HEARTBEAT_PERIOD: Duration = Duration::from_millis(5);
 pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
 /// The time between the reports that carry [`HealthReport::loads`].
 pub const LOAD_PERIOD: Duration = Duration::from_secs(3);
-/// An owner that ends after a hand-over gives notice of that no sooner than this (S6). It is longer
-/// than a lease, so a leader that is still heard by then has had time to open the target.
-pub const NOTICE_DELAY: Duration = Duration::from_secs(1);
 
 /// Names one registration of one run with one leader, which chooses the number at random.
 ///
@@ -136,10 +133,6 @@ pub struct Heartbeat {
     pub session: Session,
     /// The highest [`Renewal::serial`] that it has applied in this session.
     pub serial: u64,
-    /// The highest [`Renewal::stamp`] that it has been sent in this session. The leader has heard of
-    /// every attachment that had ended by that time, once it has taken in `ended`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stamp: Option<u64>,
     /// Attachments of [`Register::holding`] that are now checked (S2): the lease was still running
     /// when the [`Admission`] arrived, or a check by S4 began after that and has passed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -147,10 +140,6 @@ pub struct Heartbeat {
     /// Attachments that have ended, for any reason.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ended: Vec<Ended>,
-    /// Attachments that have confirmed a [`HandOver`](super::HandOver). Every heartbeat lists them,
-    /// until they end or are [called off](Renewal::called_off).
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub handing_over: Vec<(TenantName, Generation)>,
     /// The latest receipt of each attachment that has committed since its last was reported.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receipts: Vec<(TenantName, Receipt)>,
@@ -170,7 +159,7 @@ pub struct Ended {
     pub generation: Generation,
     /// Whether it had opened. Only then may the next generation open without a revocation (S6).
     pub had_opened: bool,
-    /// Whether a [`Stop`](super::Stop) ended it, so that all of its acknowledged log is durable.
+    /// Whether it has stopped or handed over as ordered, so that all its acknowledged log is durable.
     pub was_stopped: bool,
 }
 
@@ -250,14 +239,9 @@ pub enum HeartbeatReply {
 pub struct Renewal {
     /// Rises with each change of the list.
     pub serial: u64,
-    /// When the leader composed this, in milliseconds of its term on the monotonic clock.
-    pub stamp: u64,
     /// The present entry of each name whose entry has changed since [`Heartbeat::serial`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<(TenantName, Option<Generation>)>,
-    /// Those of [`Heartbeat::handing_over`] that no move will replace without another hand-over.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub called_off: Vec<(TenantName, Generation)>,
     /// Whether to try the store before the next [`HealthReport`], because another server has lost it.
     pub try_store: bool,
     /// A class of requests to try, because it is stalled on another server.

@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     ErrorCode, Generation, Incarnation, Lsn, Receipt, TenantName, TenantSettings, TokenRule,
 };
 
 use super::Session;
-use crate::http::{BranchSource, Point};
+use crate::http::{BranchSource, Point, Route};
 
 /// Takes [`Attach`], and answers [`Outcome`].
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
@@ -47,8 +48,16 @@ pub const PROBE_PATH: &str = "/v1/internal/probe";
 pub const PUBLISH_HEAT_PATH: &str = "/v1/internal/publish-heat";
 /// Takes [`Warm`], and answers `null` within [`WARM_LIMIT`], or an [`Obstacle`].
 pub const WARM_PATH: &str = "/v1/internal/warm";
-/// Takes [`HandOver`], and answers `null` once the flush is confirmed.
+/// Takes [`Expect`], and answers `null`.
+pub const EXPECT_PATH: &str = "/v1/internal/expect";
+/// Takes [`Flush`], and answers whether the store has confirmed a commit meanwhile.
+pub const FLUSH_PATH: &str = "/v1/internal/flush";
+/// Takes [`HandOver`], and answers [`Outcome::HandedOver`], [`Outcome::Refused`] or [`Outcome::Ended`].
 pub const HAND_OVER_PATH: &str = "/v1/internal/hand-over";
+/// Takes [`Expect`], and answers whether the server still expects that tenant, or is attaching it.
+pub const STILL_EXPECTS_PATH: &str = "/v1/internal/still-expects";
+/// Takes [`Prolong`], and answers a reading of the owner's clock.
+pub const PROLONG_PATH: &str = "/v1/internal/prolong";
 
 /// One slow attach holds up the outcomes of its batch for this long, which is within the wait for a
 /// revocation.
@@ -58,8 +67,6 @@ pub const WARM_LIMIT: Duration = Duration::from_secs(20);
 /// A [`Stop`] whose flush takes longer than this is refused, and a [`Commit`] is answered with
 /// [`Outcome::Running`].
 pub const ORDER_LIMIT: Duration = Duration::from_secs(10);
-/// For how long an owner takes no log and begins no commit after a [`HandOver`].
-pub const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
 
 /// Tells a server to attach a name (rule 5), whatever its head holds. On an unused name the attach
 /// writes a tombstone. The attachment then makes no commit until it gets a lease or a [`Commit`].
@@ -90,6 +97,44 @@ pub struct Attach {
     /// server first reads the whole source, and refuses if it could not restore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restores: Option<Box<RestoreSource>>,
+    /// The root in the former owner's [`Outcome::HandedOver`], which spares the read of the head.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_root: Option<EncodedRoot>,
+}
+
+impl Attach {
+    /// An order that has no receipts, and forces nothing.
+    pub fn new(
+        tenant: TenantName,
+        generation: Generation,
+        session: Session,
+        purpose: Purpose,
+    ) -> Attach {
+        let (receipts, force, restores, last_root) = Default::default();
+        Attach { tenant, generation, session, purpose, receipts, force, restores, last_root }
+    }
+}
+
+/// The root of an index as it is stored, in base 64. The leader only passes it on.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedRoot(String);
+
+impl EncodedRoot {
+    /// Encodes the stored bytes.
+    pub fn new(bytes: &[u8]) -> EncodedRoot {
+        EncodedRoot(BASE64_STANDARD.encode(bytes))
+    }
+
+    /// The stored bytes, if it is well formed.
+    pub fn decode(&self) -> Option<Vec<u8>> {
+        BASE64_STANDARD.decode(&self.0).ok()
+    }
+}
+
+impl std::fmt::Debug for EncodedRoot {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "{} characters", self.0.len())
+    }
 }
 
 /// What the leader means to do with an attachment.
@@ -261,7 +306,7 @@ pub struct CheckRestore {
     pub source: RestoreSource,
 }
 
-/// Tells a tenant's owner to publish now which of its data is hot.
+/// Tells a tenant's owner to flush, and to publish now which of its data is hot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishHeat {
     /// The tenant.
@@ -277,17 +322,55 @@ pub struct Warm {
     pub incarnation: Incarnation,
 }
 
-/// Tells an owner to stop taking log, to flush, and then to begin no commit for [`HAND_OVER_PAUSE`],
-/// so that its successor's attach has no race to lose (rule 6). It goes on serving reads. After the
-/// pause it saves each append before it acknowledges it, until the hand-over is
-/// [called off](super::Renewal::called_off).
+/// Tells a server that a tenant is about to be handed over to it. If it then hears no leader, it
+/// attaches the tenant as soon as the head names it (rule 20).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Expect {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The generation to attach with.
+    pub generation: Generation,
+    /// As in [`Attach`].
+    pub session: Session,
+}
+
+/// Tells an owner to hold appends, and to save them in a last commit that names its successor (rule
+/// 20). It answers reads for one more lease, unless that is prolonged. If it refuses, it takes appends again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOver {
     /// The tenant.
     pub tenant: TenantName,
     /// The attachment's generation.
     pub generation: Generation,
-    /// Whether the server is being removed, which usage that it cannot save must not prevent.
+    /// As in [`Attach`].
+    pub session: Session,
+    /// The same in all copies of one order, so that a late copy does not undo a refusal.
+    pub id: u64,
+    /// Where the tenant will be. An owner that cannot commit is given none, and only stops.
+    pub successor: Option<Route>,
+}
+
+/// Lets an owner that has handed over answer for longer, while its successor has not attached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prolong {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// The answer to an earlier call, after which the successor has said that it still expects the
+    /// tenant. The last lease runs from then.
+    pub from: Option<u64>,
+}
+
+/// Tells an owner to save its log while appends go on, so that a [`HandOver`] has little to save.
+/// It commits even if it has no log, which shows that the store is up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flush {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// Whether the server is being removed, which a store that it cannot reach must not delay for long.
     pub is_being_removed: bool,
 }
 
@@ -317,6 +400,13 @@ pub enum Outcome {
     Ended {
         /// The highest generation of the name that has opened and ended in this run, if it knows one.
         opened: Option<Generation>,
+    },
+    /// All acknowledged log is durable, and the attachment will take no more.
+    HandedOver {
+        /// That of its last index.
+        receipt: Receipt,
+        /// That index's root, if it names a successor and is not large.
+        root: Option<EncodedRoot>,
     },
     /// The change is confirmed, and this is its index.
     Committed(Head),

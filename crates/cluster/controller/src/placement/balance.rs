@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::Placement;
 use crate::scheduler::{Gap, Scheduler};
-use crate::tenant::{Event, Tenant};
+use crate::tenant::Tenant;
 use crate::weight::{RESOURCES, Resource, Weight};
 
 const MOVES_FOR_AN_OPERATOR: usize = 64;
@@ -302,13 +302,16 @@ impl Placement {
     pub(crate) fn make(
         &mut self,
         Move { tenant, to, generation, pin }: &Move,
+        preparation: &super::Preparation,
         now: Instant,
     ) -> bool {
-        let is_unchanged = |it: &Tenant| it.generation() == *generation && it.pin == *pin;
+        let is_unchanged = |it: &Tenant| {
+            it.generation() == *generation && it.pin == *pin && it.successor().is_none()
+        };
         let is_due = self.movable(tenant).is_ok_and(is_unchanged)
             && self.roster.takers(now).any(|id| id == *to);
         if is_due {
-            self.apply(tenant, Event::Moved { to: *to, is_planned: true }, now);
+            self.begin_move(tenant, *to, preparation, now);
         }
         is_due
     }

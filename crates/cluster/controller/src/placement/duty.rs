@@ -64,7 +64,8 @@ impl Placement {
         let is_in_touch = self.roster.is_in_touch(id, now);
         let may_hold = |tenant: &Tenant| {
             let has_no_successor = tenant.is_between_owners() && tenant.obstacle().is_none();
-            tenant.former_servers().any(|it| it == id) && (is_in_touch || has_no_successor)
+            tenant.successor() == Some(id)
+                || tenant.former_servers().any(|it| it == id) && (is_in_touch || has_no_successor)
         };
         Ok(self.roster.burden(id).tenants == 0
             && !self.unfinished().any(|name| may_hold(&self.tenants[name])))

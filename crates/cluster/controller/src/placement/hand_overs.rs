@@ -1,28 +1,36 @@
-//! Lets a planned move replace only an owner that has confirmed its last flush (rule 11).
+//! Lets a planned move replace only an owner that hands the tenant over (rule 20).
 //!
-//! That owner saves each append before it acknowledges it, and says so in every heartbeat. The
-//! leader calls that off whenever the owner is serving and no move is being prepared. So it does not
-//! matter how a move was given up, how late its call arrived, or which leader began it.
+//! A move is prepared while the owner serves as usual, and may be given up at any point of that. Once
+//! it is admitted, the name's state machine sees it through.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tidewell_protocol::http::{Health, Migrate};
+use tidewell_protocol::control::Expect;
+use tidewell_protocol::http::{Health, Migrate, Route};
 use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::tenant::{Event, Owner, Tenant, TenantState};
+use crate::roster::Run;
+use crate::tenant::{Event, HandOver, Owner, TenantState};
 
-/// A move that is being prepared. While it is kept, no hand-over of its tenant is called off.
+/// A move that is being prepared.
 pub(crate) struct Preparation {
-    /// The attachment that has confirmed a hand-over since the preparation began.
-    pub(crate) flushed: Option<Owner>,
+    pub(crate) flushed: Option<Flushed>,
     /// The generation of the tenant's head, if that has been read since the preparation began.
     pub(crate) stored: Option<Generation>,
     number: u64,
     rivals: Arc<Rivals>,
+}
+
+/// An owner that has flushed since the preparation began, and whose tenant the target expects.
+#[derive(Clone, Copy)]
+pub(crate) struct Flushed {
+    pub(crate) owner: Owner,
+    /// If not, its server is being removed, and it can only stop.
+    pub(crate) can_commit: bool,
 }
 
 /// What the moves of one tenant share, for as long as any of them is being prepared.
@@ -62,7 +70,7 @@ impl Placement {
         }
     }
 
-    /// Whether the move may be made now. If not, the present owner has yet to hand over, and it is
+    /// Whether the move may be made now. If not, the present owner has yet to flush or to open, and it is
     /// an error if that owner cannot be asked to.
     pub(crate) fn admit_move(
         &mut self,
@@ -73,13 +81,15 @@ impl Placement {
     ) -> Result<bool, Error> {
         let tenant = self.movable(name)?;
         let owner @ Owner { server, .. } = tenant.newest();
-        // An attachment that has not opened has acknowledged nothing that it has not saved. But an old
-        // record may hide an owner elsewhere, until the bucket shows that the attach is the newest.
+        // An attachment that has not opened has acknowledged nothing. But a successor may have opened by
+        // itself, and an old record may hide an owner, until the bucket shows that the attach is the newest.
         let is_newest = !tenant.is_unconfirmed()
             || tenant.is_unattachable()
             || preparation.stored.is_some_and(|stored| stored < owner.generation);
-        let has_no_owner = tenant.is_between_owners() && is_newest;
-        let is_safe = server == to.server || has_no_owner || preparation.flushed == Some(owner);
+        let has_no_owner = tenant.is_between_owners() && is_newest && !tenant.may_open_alone();
+        let is_serving = matches!(tenant.state(), TenantState::Serving { .. });
+        let has_flushed = is_serving && preparation.flushed.is_some_and(|it| it.owner == owner);
+        let is_safe = tenant.destination() == to.server || has_no_owner || has_flushed;
         if is_safe {
             return Ok(true);
         }
@@ -102,20 +112,53 @@ impl Placement {
             && self.roster.record(server).is_some_and(|it| it.is_leaving)
     }
 
-    /// Those of a server's hand-overs on which no move rests.
-    pub(super) fn called_off(
-        &self,
-        server: ServerId,
-        handing_over: &[(TenantName, Generation)],
-    ) -> Vec<(TenantName, Generation)> {
-        let is_called_off = |&&(ref name, generation): &&(TenantName, Generation)| {
-            let stays = |it: &Tenant| {
-                matches!(it.state(), TenantState::Serving { .. })
-                    && it.newest() == Owner { server, generation }
-            };
-            self.tenant(name).is_some_and(stays)
-                && self.preparations.get(name).is_none_or(|alive| Arc::strong_count(alive) == 1)
+    /// Begins a move that has been admitted. If that begins with a hand-over, it returns the order's id.
+    pub(super) fn begin_move(
+        &mut self,
+        name: &TenantName,
+        to: ServerId,
+        preparation: &Preparation,
+        now: Instant,
+    ) -> Option<u64> {
+        let is_serving = |it: &Flushed| {
+            self.settled_route(name).is_some_and(|route| route.generation == it.owner.generation)
         };
-        handing_over.iter().filter(is_called_off).cloned().collect()
+        let Some(Flushed { can_commit, .. }) = preparation.flushed.filter(is_serving) else {
+            self.apply(name, Event::Moved { to, is_planned: true }, now);
+            return None;
+        };
+        let successor = self.successor_route(name, to).filter(|_| can_commit);
+        let id = self.random.u64(..);
+        self.apply(name, Event::HandOverBegun(HandOver { id, to, successor, since: now }), now);
+        Some(id)
+    }
+
+    /// The runs of an owner that is handing over and of its successor, and what that has been told to
+    /// expect, for as long as the leader waits for that very attach.
+    pub(crate) fn parties_to_hand_over(
+        &self,
+        name: &TenantName,
+        owner: Owner,
+    ) -> Option<(Run, Run, Expect)> {
+        let tenant = self.tenant(name).filter(|it| it.handing_over_since(owner).is_some())?;
+        let (target, generation) = match &tenant.state() {
+            TenantState::HandingOver { order, .. } => {
+                (order.to, order.successor.as_ref()?.generation)
+            }
+            TenantState::Attaching(_) if tenant.may_open_alone() => {
+                (tenant.server(), tenant.generation())
+            }
+            _ => return None,
+        };
+        let expect =
+            Expect { tenant: name.clone(), generation, session: self.roster.session(target)? };
+        Some((self.roster.run(owner.server)?, self.roster.run(target)?, expect))
+    }
+
+    /// The route that the tenant would have after a hand-over to that server.
+    pub(crate) fn successor_route(&self, name: &TenantName, server: ServerId) -> Option<Route> {
+        let tenant = self.tenant(name)?;
+        let generation = tenant.next_generation(self.generation_floor);
+        self.route_of(name, tenant.incarnation()?, Owner { server, generation })
     }
 }

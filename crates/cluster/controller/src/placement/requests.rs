@@ -4,7 +4,7 @@ use tidewell_protocol::http::{Migrate, Route};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
-use super::{Placement, Ticketed};
+use super::{Placement, Preparation, Ticketed};
 use crate::tenant::{Event, Expected, Job, JobId, Request, Retirement, Tenant};
 
 impl Placement {
@@ -102,7 +102,7 @@ impl Placement {
         &Migrate { server: target, force }: &Migrate,
         now: Instant,
     ) -> Result<Option<Route>, Error> {
-        let is_there = self.movable(name)?.server() == target;
+        let is_there = self.movable(name)?.destination() == target;
         self.roster.check_open(target)?;
         if !self.roster.is_in_touch(target, now) {
             return Err(Error::unavailable(format!("server {target} is out of touch")));
@@ -110,24 +110,26 @@ impl Placement {
         if !is_there && self.roster.is_too_stalled_to_take(target, now) {
             return Err(Error::unavailable(format!("the disk of server {target} has stalled")));
         }
-        let owner = self.served_route(name, now).map(|answer| answer.route);
+        let owner = self.settled_route(name);
         Ok(owner.filter(|it| !force && !is_there && self.roster.is_in_touch(it.server, now)))
     }
 
-    /// Wants the tenant on a server, and pins it there.
+    /// Wants the tenant on a server, and pins it there. It returns the id of the hand-over, if any.
     pub(crate) fn migrate(
         &mut self,
         name: &TenantName,
         request: &Migrate,
+        preparation: &Preparation,
         now: Instant,
-    ) -> Result<(), Error> {
-        let is_there = self.movable(name)?.server() == request.server;
+    ) -> Result<Option<u64>, Error> {
+        let tenant = self.movable(name)?;
+        let is_impatient = request.force && tenant.successor().is_some();
+        let is_there = tenant.destination() == request.server && !is_impatient;
         self.roster.check_open(request.server)?;
+        let hand_over =
+            (!is_there).then(|| self.begin_move(name, request.server, preparation, now));
         self.set_pin(name, Some(request.server));
-        if !is_there {
-            self.apply(name, Event::Moved { to: request.server, is_planned: true }, now);
-        }
-        Ok(())
+        Ok(hand_over.flatten())
     }
 
     pub(super) fn movable(&self, name: &TenantName) -> Result<&Tenant, Error> {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidewell_auth::Subject;
 use tidewell_protocol::control::Obstacle;
 use tidewell_protocol::http::{Health, Route, RouteAnswer};
-use tidewell_types::{Error, Incarnation, ServerId, TenantName};
+use tidewell_types::{Error, Incarnation, SERVING_LEASE, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
@@ -57,9 +57,10 @@ impl Placement {
     fn route_to(&self, name: &TenantName, owner: Owner, now: Instant) -> Option<RouteAnswer> {
         let tenant = self.tenant(name)?;
         let route = self.route_of(name, tenant.incarnation()?, owner)?;
-        let is_leaving =
-            tenant.predecessor() == Some(owner) || self.sightings.is_handing_over(name, owner);
-        let may_have_left = is_leaving && !self.sightings.is_recent(owner.server, now);
+        // The successor opens by itself, but no sooner than a lease after its attach.
+        let may_have_left = tenant.handing_over_since(owner).is_some_and(|since| {
+            now >= since + SERVING_LEASE || Some(since) <= self.suspensions.last_resume()
+        });
         let unconfirmed = tenant.is_unconfirmed() || may_have_left;
         let tenant_id = tenant.token_rule.filter(|_| !unconfirmed).map(|it| it.id);
         let storeless = self.roster.health(owner.server, now) == Health::Storeless;
@@ -114,6 +115,9 @@ impl Placement {
         let state = match tenant.and_then(|it| Some((it, it.placed_on()?))) {
             Some((tenant, id)) => match tenant.job() {
                 Some(job) => format!("server {id} is still {} {name}", job.request.activity()),
+                None if tenant.successor().is_some() => {
+                    format!("server {id} is still handing {name} over")
+                }
                 None if tenant.is_at_rest() => {
                     format!("tenant {name} is not served by server {id} at the moment")
                 }

@@ -110,9 +110,11 @@ impl Placement {
         owned.into_iter().filter_map(order).collect()
     }
 
-    /// What the call would send now, if it is an attach.
+    /// What the call would send now, if it is an attach that is small enough for a batch.
     pub(crate) fn attach_order(&self, name: &TenantName, call: &Call) -> Option<Attach> {
-        let Action::Attach { session, purpose, force, restores } = call.action.clone() else {
+        let Action::Attach { session, purpose, force, restores, last_root: None } =
+            call.action.clone()
+        else {
             return None;
         };
         let (tenant, receipts) = (name.clone(), self.tenant(name)?.receipts());
@@ -124,6 +126,7 @@ impl Placement {
             receipts,
             force,
             restores,
+            last_root: None,
         })
     }
 
@@ -154,12 +157,6 @@ impl Placement {
         for &(ref name, generation) in &heartbeat.checked {
             self.apply(name, Event::Checked(Owner { server, generation }), now);
         }
-        if self.sightings.note(heartbeat, now) {
-            // Requests may be waiting for these routes to be confirmed.
-            let listed = heartbeat.handing_over.iter().map(|(name, _)| name);
-            let leaving = Vec::from_iter(self.leaving(server).chain(listed).cloned());
-            self.unsaved.touched.extend(leaving);
-        }
         let standbys = heartbeat.health.as_ref().and_then(|it| it.loads.as_deref()).map(|loads| {
             self.reweigh(server, loads);
             self.choose_standbys(server, now);
@@ -169,9 +166,7 @@ impl Placement {
         let try_store = self.roster.wants_store_tried(now);
         HeartbeatReply::Renewed(Renewal {
             serial,
-            stamp: self.sightings.stamp(now),
             changes,
-            called_off: self.called_off(server, &heartbeat.handing_over),
             try_store,
             try_class: self.roster.class_to_try(server, now),
             duty: self.roster.order(server),

@@ -149,10 +149,8 @@ impl World {
             server: ServerId(server),
             session,
             serial,
-            stamp: None,
             checked: Vec::new(),
             ended: Vec::new(),
-            handing_over: Vec::new(),
             receipts: Vec::new(),
             health: None,
         }
@@ -230,9 +228,28 @@ impl World {
         Some(self.placement.job_result(&a(), job)?.map(drop).map_err(|why| why.code))
     }
 
+    /// Orders the attach of a move at once, as if the owner had handed over.
     fn migrate(&mut self, server: u32) {
         let request = Migrate { server: ServerId(server), force: false };
-        self.placement.migrate(&a(), &request, self.now).unwrap();
+        let preparation = self.placement.begin_preparation(&a());
+        self.placement.migrate(&a(), &request, &preparation, self.now).unwrap();
+    }
+
+    /// Asks for a move whose owner has flushed. Unless it is admitted, it does nothing.
+    fn hand_over(&mut self, server: u32) -> Result<Option<u64>, Error> {
+        let request = Migrate { server: ServerId(server), force: false };
+        let mut preparation = self.placement.begin_preparation(&a());
+        let owner = self.placement.movable(&a())?.newest();
+        preparation.flushed = Some(Flushed { owner, can_commit: true });
+        if !self.placement.admit_move(&a(), &request, &preparation, self.now)? {
+            return Ok(None);
+        }
+        self.placement.migrate(&a(), &request, &preparation, self.now)
+    }
+
+    fn make(&mut self, planned: &Move) -> bool {
+        let preparation = self.placement.begin_preparation(&planned.tenant);
+        self.placement.make(planned, &preparation, self.now)
     }
 
     fn next_call(&mut self, name: &TenantName) -> Option<Call> {
@@ -246,11 +263,20 @@ impl World {
         let tenant = name.clone();
         match call.action.clone() {
             Action::Inspect => self.model.inspect(name, receipts),
-            Action::Attach { session, purpose, force, restores } => {
+            Action::Attach { session, purpose, force, restores, last_root } => {
                 let receipts = receipts.to_vec();
                 self.model.attach(
                     run.server,
-                    &Attach { tenant, generation, session, purpose, receipts, force, restores },
+                    &Attach {
+                        tenant,
+                        generation,
+                        session,
+                        purpose,
+                        receipts,
+                        force,
+                        restores,
+                        last_root,
+                    },
                 )
             }
             Action::Detach | Action::Stop { .. } => self.model.detach(run.server, name, generation),
@@ -259,6 +285,7 @@ impl World {
                 self.model
                     .commit(run.server, &Commit { tenant, generation, session, change, unix_ms })
             }
+            Action::HandOver { .. } => self.model.hand_over(run.server, name, generation),
             Action::Purge => self.model.purge(run.server, name, generation),
         }
     }

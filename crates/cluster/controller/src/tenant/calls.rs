@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidewell_protocol::control::{Change, Purpose, RestoreSource, Session};
+use tidewell_protocol::control::{Change, EncodedRoot, Purpose, RestoreSource, Session};
+use tidewell_protocol::http::Route;
 use tidewell_types::{Generation, Receipt};
 use tokio::time::Instant;
 
@@ -28,6 +29,12 @@ pub(crate) enum Action {
         purpose: Purpose,
         force: Option<String>,
         restores: Option<Box<RestoreSource>>,
+        last_root: Option<EncodedRoot>,
+    },
+    HandOver {
+        session: Session,
+        id: u64,
+        successor: Option<Box<Route>>,
     },
     Detach,
     Stop {
@@ -56,7 +63,8 @@ impl Tenant {
             let purpose = self.job().map_or(Purpose::Serve, Job::purpose);
             let force = self.job().and_then(Job::forced_etag).cloned();
             let restores = self.job().and_then(Job::forced_source).cloned().map(Box::new);
-            of_owner(Action::Attach { session: session?, purpose, force, restores })
+            let last_root = self.takeover().and_then(|it| it.last_root.clone());
+            of_owner(Action::Attach { session: session?, purpose, force, restores, last_root })
         };
         let awaits_resend = matches!(self.resend, Resend::Until(end) if now < end);
         let has_untested = self.has_receipts_to_test();
@@ -69,6 +77,10 @@ impl Tenant {
             TenantState::Fencing { .. } | TenantState::Serving { .. } if has_untested => attach(),
             TenantState::Stopping { job, .. } if awaits_resend && !job.request.is_forced() => {
                 detach()
+            }
+            TenantState::HandingOver { order, .. } => {
+                let successor = order.successor.clone().map(Box::new);
+                of_owner(Action::HandOver { session: session?, id: order.id, successor })
             }
             TenantState::Stopping { .. } => of_owner(Action::Stop { session: session? }),
             TenantState::Committing { change, .. } => {

@@ -1,18 +1,20 @@
 //! The transitions of a name's state. Nothing here does I/O, reads a clock or chooses a server.
 
+use std::fmt::Display;
 use std::mem;
 use std::time::Duration;
 
-use tidewell_protocol::control::{Change, Head, Obstacle, Outcome};
+use tidewell_protocol::control::{Change, EncodedRoot, Head, Obstacle, Outcome};
 use tidewell_types::{Error, Generation, Incarnation, Receipt, ServerId, TenantName, TokenRule};
 use tokio::time::Instant;
 
 use super::TenantState::{
-    Attaching, Committing, Deleted, Fencing, Purging, Serving, Stopping, Unchecked, Unknown,
+    Attaching, Committing, Deleted, Fencing, HandingOver, Purging, Serving, Stopping, Unchecked,
+    Unknown,
 };
 use super::{
-    Action, Call, FinishedJob, Goal, Job, Owner, Predecessor, Request, Resend, Retirement,
-    Takeover, Tenant, Tombstone, obstacle_error,
+    Action, Call, FinishedJob, Goal, HandOver, Job, Owner, Predecessor, Request, Resend,
+    Retirement, Takeover, Tenant, Tombstone, obstacle_error,
 };
 use crate::config::Timing;
 
@@ -31,13 +33,17 @@ pub(crate) enum Event<'a> {
     Requested(Job),
     /// The job is to be dropped with this error, because its attach is blocked.
     CalledOff(Error),
-    /// It is to be attached to this server. Its owner hands it over if that `is_planned`.
+    /// Its owner, which is serving, is to hand it over.
+    HandOverBegun(HandOver),
+    /// This owner's successor had not attached by this time.
+    Prolonged(Owner, Instant),
+    /// It is to be attached to this server. Its owner is asked to end if that `is_planned`.
     Moved { to: ServerId, is_planned: bool },
     /// It is to be attached to this server with no flush. An owner that `is_in_touch` is asked to end.
     FailedOver { to: ServerId, is_in_touch: bool },
     /// Its owner is about to be replaced by a move that does without a flush.
     FlushWaived,
-    /// This attachment has made its last flush for a job, and has ended.
+    /// This attachment has made its last flush as ordered, and has ended.
     Stopped(Owner),
     /// A server that registers says that it has this attachment.
     Held { owner: Owner, incarnation: Incarnation, token_rule: TokenRule },
@@ -86,7 +92,29 @@ impl Tenant {
         match event {
             Event::Requested(job) => self.begin(job, context),
             Event::CalledOff(why) => self.forget_state(why),
-            Event::Moved { to, is_planned } => self.attach_again(to, is_planned, context),
+            Event::HandOverBegun(order) => {
+                if let Serving { incarnation } = self.state {
+                    let (order, former_pin) = (Box::new(order), self.pin);
+                    self.state = HandingOver { incarnation, order, former_pin };
+                }
+            }
+            Event::Prolonged(owner, at) if self.handing_over_since(owner).is_some() => {
+                match &mut self.state {
+                    HandingOver { order, .. } => order.since = order.since.max(at),
+                    Attaching(it) => {
+                        it.predecessor.iter_mut().for_each(|it| it.handing_over_since = Some(at))
+                    }
+                    _ => {}
+                }
+            }
+            Event::Prolonged(..) => {}
+            Event::Moved { to, is_planned } => {
+                // Only a forced move goes past a successor.
+                if is_planned && self.successor() != Some(to) {
+                    self.give_up_on_owner(context);
+                }
+                self.attach_again(to, is_planned, context);
+            }
             Event::FailedOver { to, is_in_touch } => {
                 self.note_unflushed_end();
                 self.attach_again(to, is_in_touch, context);
@@ -176,9 +204,7 @@ impl Tenant {
         if server != self.server {
             self.dismiss_owner();
         }
-        let proven = self.receipts.all().iter().map(|it| it.generation).max();
-        let highest = self.generation.max(proven.unwrap_or_default()).max(context.generation_floor);
-        self.generation = Generation(highest.0.saturating_add(1));
+        self.generation = self.next_generation(context.generation_floor);
         self.server = server;
         self.state = Attaching(takeover);
         self.last_failure = None;
@@ -188,6 +214,9 @@ impl Tenant {
     fn attach_again(&mut self, to: ServerId, is_planned: bool, context: &Context<'_>) {
         if !is_planned {
             self.note_unflushed_end();
+        }
+        if self.give_up_on_owner(context) {
+            return self.drop_predecessor(|_| !is_planned);
         }
         if let Stopping { incarnation, ref job } = self.state
             && !job.request.is_forced()
@@ -200,7 +229,11 @@ impl Tenant {
             &Unchecked { incarnation } | &Serving { incarnation } => {
                 let is_checked = !self.is_unconfirmed();
                 let mut takeover = Takeover::new(Goal::Serve { incarnation, is_checked });
-                takeover.predecessor = Some(Predecessor { owner: self.newest(), is_checked });
+                takeover.predecessor = Some(Predecessor {
+                    owner: self.newest(),
+                    is_checked,
+                    handing_over_since: None,
+                });
                 takeover
             }
             Attaching(takeover) | Fencing { takeover, .. } if !is_forced => {
@@ -212,6 +245,8 @@ impl Tenant {
                     obstacle: None,
                     has_ended: false,
                     loan: None,
+                    may_open_alone: false,
+                    last_root: None,
                     ..earlier
                 })
             }
@@ -225,7 +260,7 @@ impl Tenant {
             Purging { .. } => {
                 Box::new(Takeover { expects_no_owner: true, ..*Takeover::new(Goal::Settle) })
             }
-            Unknown { .. } | Deleted(_) => return,
+            Unknown { .. } | HandingOver { .. } | Deleted(_) => return,
         };
         // An owner that was already handing over goes on, whatever has happened to its successor.
         let has_failed = |it: &Predecessor| !is_planned && it.owner == self.newest();
@@ -233,15 +268,61 @@ impl Tenant {
         self.attach(to, takeover, context);
     }
 
+    /// Orders the attach of the successor, if the owner has been ordered to hand over. That server may
+    /// attach by itself, so its generation is given to no other.
+    fn attach_successor(&mut self, last_root: Option<EncodedRoot>, context: &Context<'_>) {
+        let HandingOver { incarnation, ref order, .. } = self.state else { return };
+        let (owner, handing_over_since) = (self.newest(), Some(order.since));
+        let takeover = Takeover {
+            predecessor: Some(Predecessor { owner, is_checked: true, handing_over_since }),
+            may_open_alone: order.successor.is_some(),
+            last_root,
+            ..*Takeover::new(Goal::Serve { incarnation, is_checked: true })
+        };
+        self.attach(order.to, Box::new(takeover), context);
+    }
+
+    /// The same for an owner that has not confirmed its last commit. False if none is handing over.
+    fn give_up_on_owner(&mut self, context: &Context<'_>) -> bool {
+        let HandingOver { order, .. } = &self.state else { return false };
+        let (server, name) = (self.server, context.name);
+        let why = format!("server {server} failed or was passed over while it handed {name} over");
+        self.failed_hand_over = Some(Box::new((order.id, Error::unavailable(why))));
+        self.resend = Resend::Due;
+        self.attach_successor(None, context);
+        true
+    }
+
+    fn hand_over_answered(&mut self, id: u64, outcome: &Outcome, context: &Context<'_>) {
+        let HandingOver { incarnation, ref order, former_pin } = self.state else { return };
+        match outcome {
+            Outcome::HandedOver { receipt, root } => {
+                self.receipts.add(*receipt);
+                self.attach_successor(root.clone(), context);
+            }
+            Outcome::Refused { message, .. } if id == order.id => {
+                let why = unflushed_move(self.server, context.name, message);
+                self.failed_hand_over = Some(Box::new((id, why)));
+                (self.state, self.pin) = (Serving { incarnation }, former_pin);
+            }
+            _ => {}
+        }
+    }
+
     /// Notes that the owner, if there is one, may take acknowledged log with it.
     fn note_unflushed_end(&mut self) {
-        if matches!(self.state, Unchecked { .. } | Serving { .. } | Stopping { .. }) {
+        if matches!(self.state, Unchecked { .. } | Serving { .. } | Stopping { .. })
+            || self.may_open_alone()
+        {
             self.resend = Resend::Due;
         }
     }
 
     /// Unless it is forced, a job gets past `Stopping` only here.
     fn stopped(&mut self, owner: Owner, context: &Context<'_>) {
+        if owner == self.newest() {
+            self.attach_successor(None, context);
+        }
         if let Stopping { job, .. } = &self.state
             && owner == self.newest()
         {
@@ -329,6 +410,8 @@ impl Tenant {
                 if matches!(found, Some(Obstacle::NoRoom { is_stopping: false, .. })) {
                     takeover.refused_by = Some(self.server);
                 }
+                // Only the first try of an attach can open by itself.
+                takeover.may_open_alone &= found.is_none();
                 takeover.obstacle = found;
             }
             _ => {}
@@ -363,6 +446,7 @@ impl Tenant {
             (Action::Attach { .. }, _) if is_attached => {
                 self.attach_answered(tested, outcome, context);
             }
+            (&Action::HandOver { id, .. }, _) => self.hand_over_answered(id, outcome, context),
             (Action::Stop { .. }, Outcome::Refused { code, message }) => {
                 self.stop_refused(Error { code: *code, message: message.clone() }, context);
             }
@@ -476,6 +560,7 @@ impl Tenant {
         takeover.expects_no_owner = replaced_released;
         takeover.obstacle = None;
         takeover.refused_by = None;
+        takeover.last_root = None;
         if !matches!(takeover.goal, Goal::Change(_)) {
             let serve = |incarnation| Goal::Serve { incarnation, is_checked: true };
             takeover.goal = head.incarnation.map_or(Goal::Settle, serve);
@@ -597,6 +682,13 @@ fn next_expiry_ms(expires_ms: u64, now_ms: u64) -> u64 {
         None => expires_ms,
         Some(overdue_ms) => now_ms + overdue_ms.saturating_mul(4).clamp(5000, HOUR_MS),
     }
+}
+
+/// The error of a move whose owner could not save its log.
+pub(crate) fn unflushed_move(server: ServerId, name: &TenantName, why: impl Display) -> Error {
+    Error::unavailable(format!(
+        "server {server} could not flush {name} ({why}); only force moves it without that"
+    ))
 }
 
 fn unflushed(name: &TenantName) -> Error {

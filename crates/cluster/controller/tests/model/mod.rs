@@ -158,6 +158,13 @@ impl Model {
         Outcome::Committed(self.append(server, &order.tenant, head))
     }
 
+    pub fn hand_over(&mut self, server: ServerId, name: &TenantName, own: Generation) -> Outcome {
+        let Some(head) = self.own_head(server, name, own) else {
+            return self.detach(server, name, own);
+        };
+        Outcome::HandedOver { receipt: self.append(server, name, head).receipt, root: None }
+    }
+
     /// Has an owner commit some log.
     pub fn flush(&mut self, server: ServerId, name: &TenantName) -> Receipt {
         let head = self.head(name).unwrap().clone();

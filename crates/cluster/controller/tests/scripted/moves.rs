@@ -3,17 +3,25 @@
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
-    ATTACH_PATH, DETACH_PATH, HAND_OVER_PATH, Obstacle, PROBE_PATH, PUBLISH_HEAT_PATH, WARM_PATH,
-    WRITE_REVOCATION_PATH,
+    ATTACH_PATH, DETACH_PATH, EXPECT_PATH, FLUSH_PATH, HAND_OVER_PATH, Obstacle, PROBE_PATH,
+    PUBLISH_HEAT_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 
 use super::rig::{BRIEF, MIGRATE, Rig, TENANT, TIMELESS};
 use super::server::Request;
 
-const STEPS: &[&str] = &[PUBLISH_HEAT_PATH, WARM_PATH, HAND_OVER_PATH, ATTACH_PATH, DETACH_PATH];
+const STEPS: &[&str] = &[
+    PUBLISH_HEAT_PATH,
+    WARM_PATH,
+    EXPECT_PATH,
+    FLUSH_PATH,
+    HAND_OVER_PATH,
+    ATTACH_PATH,
+    DETACH_PATH,
+];
 
 #[tokio::test]
-async fn a_move_warms_then_flushes_then_attaches_then_detaches_and_the_owner_serves_until_then() {
+async fn a_move_warms_flushes_hands_over_attaches_and_detaches_and_the_owner_serves_until_then() {
     let rig = Rig::new(TIMELESS).await;
     let [mut old, mut new] = rig.add_servers().await;
     rig.create(&old).await;
@@ -27,11 +35,15 @@ async fn a_move_warms_then_flushes_then_attaches_then_detaches_and_the_owner_ser
     let warm = new.expect(WARM_PATH, None).await;
     assert!(old.requests.is_empty());
     warm.refuse("warming is only an attempt");
-    let flush = old.expect(HAND_OVER_PATH, Some(1)).await;
+    let expect = new.expect(EXPECT_PATH, Some(2)).await;
+    assert!(old.requests.is_empty());
+    expect.obey();
+    old.expect(FLUSH_PATH, Some(1)).await.obey();
+    let hand_over = old.expect(HAND_OVER_PATH, Some(1)).await;
+    let successor = &hand_over.body["successor"];
+    assert_eq!((&successor["url"], &successor["generation"]), (&json!(new.url), &json!(2)));
     assert!(new.requests.is_empty());
-    flush.obey();
-    // What was flushed is fetched too. A target that takes long over that is not waited for.
-    let _unanswered = new.expect(WARM_PATH, None).await;
+    hand_over.obey();
 
     let attach = new.expect(ATTACH_PATH, Some(2)).await;
     assert!(rig.get(TENANT).await.location.unwrap().starts_with(&old.url));
@@ -107,8 +119,13 @@ async fn a_move_is_called_off_if_the_owner_cannot_flush_or_the_target_would_refu
         warm.answer(Obstacle::NoRoom { why: "it is full".into(), is_stopping: false })
     };
     type Fault = fn(Request);
-    let faults: [(usize, &str, Fault); 3] = [
-        (0, HAND_OVER_PATH, |flush| flush.refuse("the store is down")),
+    let faults: [(usize, &str, Fault); 6] = [
+        (0, FLUSH_PATH, |flush| flush.refuse("the store is down")),
+        (0, FLUSH_PATH, |flush| flush.answer(false)),
+        (0, HAND_OVER_PATH, |order| {
+            order.answer(json!({"refused": {"code": "unavailable", "message": "it is slow"}}))
+        }),
+        (1, EXPECT_PATH, |order| order.refuse("that is another session")),
         (1, WARM_PATH, Request::refuse_token),
         (1, WARM_PATH, no_room),
     ];
@@ -152,21 +169,25 @@ async fn a_removal_that_was_refused_for_taking_long_goes_on_unasked() {
 }
 
 #[tokio::test]
-async fn a_server_that_is_removed_hands_over_only_once_the_target_has_written_to_the_store() {
+async fn a_removed_server_that_cannot_commit_stops_only_once_the_target_has_written_to_the_store() {
     let rig = Rig::new(TIMELESS).await;
     let [mut old, mut new] = rig.add_servers().await;
     rig.create(&old).await;
-    old.script(&[HAND_OVER_PATH]);
+    old.script(&[FLUSH_PATH, HAND_OVER_PATH]);
     new.script(&[WRITE_REVOCATION_PATH]);
     let removal = rig.start("DELETE", "/v1/servers/0", Value::Null);
     for _ in 0..2 {
+        old.expect(FLUSH_PATH, Some(1)).await.answer(false);
         new.expect(WRITE_REVOCATION_PATH, None).await.refuse("the store is down");
     }
+    old.expect(FLUSH_PATH, Some(1)).await.answer(false);
     let trial = new.expect(WRITE_REVOCATION_PATH, None).await;
     assert!(old.requests.is_empty());
     new.script(&[]);
     trial.obey();
-    old.expect(HAND_OVER_PATH, Some(1)).await.obey();
+    let stop = old.expect(HAND_OVER_PATH, Some(1)).await;
+    assert!(stop.body["successor"].is_null());
+    stop.obey();
     assert_eq!(removal.await.unwrap().status, 200);
 }
 

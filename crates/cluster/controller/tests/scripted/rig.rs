@@ -275,11 +275,10 @@ impl Rig {
 
     pub fn keep_in_touch(&self, server: &Server) -> AbortOnDropHandle<()> {
         let request = self.http.post(format!("http://{}{HEARTBEAT_PATH}", self.address));
-        let mut heartbeat = plain_heartbeat(server);
+        let heartbeat = plain_heartbeat(server);
         AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
-                let reply = Reply::to(request.try_clone().unwrap().json(&heartbeat)).await;
-                heartbeat["stamp"] = reply.body["renewed"]["stamp"].clone();
+                Reply::to(request.try_clone().unwrap().json(&heartbeat)).await;
                 tokio::time::sleep(HEARTBEAT_PERIOD).await;
             }
         }))

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use serde_json::{Value, from_value, json};
 use tidewell_auth::serving::with_crcs;
 use tidewell_protocol::control::{
-    ATTACH_PATH, CHECK_RESTORE_PATH, COMMIT_PATH, Claim, DETACH_PATH, Detach, INSPECT_PATH,
-    Inspect, LIST_REVOCATIONS_PATH, PURGE_PATH, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
-    STOP_PATH, WRITE_REVOCATION_PATH,
+    ATTACH_PATH, CHECK_RESTORE_PATH, COMMIT_PATH, Claim, DETACH_PATH, Detach, FLUSH_PATH,
+    HAND_OVER_PATH, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH, PURGE_PATH, Purge,
+    REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_types::{Revocation, RevocationId, ServerId};
 use tokio::net::TcpListener;
@@ -114,6 +114,11 @@ impl Shared {
             DETACH_PATH | STOP_PATH => {
                 let Detach { tenant, generation } = from_value(body)?;
                 json!(model.detach(self.id, &tenant, generation))
+            }
+            FLUSH_PATH => json!(true),
+            HAND_OVER_PATH => {
+                let Detach { tenant, generation } = from_value(body)?;
+                json!(model.hand_over(self.id, &tenant, generation))
             }
             PURGE_PATH => {
                 let Purge { tenant, generation } = from_value(body)?;

@@ -39,8 +39,6 @@ pub struct Heartbeats<'a> {
     session: Session,
     /// The highest serial number of the lease list that has been applied.
     serial: u64,
-    /// The highest stamp of the renewals so far.
-    stamp: Option<u64>,
     newly_checked: mpsc::Receiver<(TenantName, Generation)>,
     unreported_checks: BTreeSet<(TenantName, Generation)>,
     health: watch::Receiver<HealthReport>,
@@ -66,7 +64,6 @@ impl<'a> Heartbeats<'a> {
             link,
             session,
             serial: 0,
-            stamp: None,
             newly_checked,
             unreported_checks: BTreeSet::new(),
             health,
@@ -122,15 +119,10 @@ impl<'a> Heartbeats<'a> {
             self.unreported_checks.insert(checked);
         }
         let health = self.health.borrow_and_update();
-        // In this order, an attachment that ends meanwhile is in at least one of the lists.
-        let handing_over = self.link.server.host.handing_over(MOST_NEWS);
-        let ended = self.link.server.host.unreported_ends(MOST_NEWS);
         Heartbeat {
             serial: self.serial,
-            stamp: self.stamp.filter(|_| ended.len() < MOST_NEWS),
             checked: self.unreported_checks.iter().take(MOST_NEWS).cloned().collect(),
-            ended,
-            handing_over,
+            ended: self.link.server.host.unreported_ends(MOST_NEWS),
             health: health.has_changed().then(|| Box::new(health.clone())),
             ..heartbeat_with_receipts(&self.link.server, self.session)
         }
@@ -138,7 +130,6 @@ impl<'a> Heartbeats<'a> {
 
     fn apply(&mut self, sent: Instant, heartbeat: &Heartbeat, renewal: &Renewal) {
         let Server { host, store_watch, .. } = &*self.link.server;
-        self.stamp = self.stamp.max(Some(renewal.stamp));
         if renewal.serial >= self.serial {
             self.serial = renewal.serial;
             host.renew_leases(sent, &renewal.changes);
@@ -152,7 +143,6 @@ impl<'a> Heartbeats<'a> {
         for checked in &heartbeat.checked {
             self.unreported_checks.remove(checked);
         }
-        host.call_off_hand_overs(sent, &renewal.called_off);
         host.mark_ends_reported(&heartbeat.ended);
         host.receipts().mark_reported(&heartbeat.receipts);
     }
@@ -190,10 +180,8 @@ fn heartbeat_with_receipts(server: &Server, session: Session) -> Heartbeat {
         server: server.config.id,
         session,
         serial: 0,
-        stamp: None,
         checked: Vec::new(),
         ended: Vec::new(),
-        handing_over: Vec::new(),
         receipts: server.host.receipts().unreported(MOST_NEWS),
         health: None,
     }

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tidewell_auth::Subject;
 use tidewell_protocol::control::{
-    Attach, BATCH_LIMIT, Commit, Detach, HandOver, Obstacle, Outcome, PublishHeat, Purge, Stop,
-    WARM_LIMIT, Warm,
+    Attach, BATCH_LIMIT, Commit, Detach, Expect, HandOver, Obstacle, Outcome, PublishHeat, Purge,
+    Stop, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, parse_body};
 use tidewell_types::{Error, RevocationId, TenantName};
@@ -92,9 +92,30 @@ pub async fn detach(State(server): Shared, body: Body) -> Answer<Outcome> {
     Ok(Json(server.host.take_ended(&tenant)))
 }
 
-pub async fn hand_over(State(server): Shared, body: Body) -> Answer<()> {
-    let HandOver { tenant, generation, is_being_removed } = receive(&server, body).await?;
-    Ok(Json(server.host.hand_over(&tenant, generation, is_being_removed).await?))
+pub async fn expect(State(server): Shared, body: Body) -> Answer<()> {
+    let order: Expect = receive(&server, body).await?;
+    let _locked = server.lock_session(order.session).await?;
+    server.host.expect(order, server.config.id);
+    Ok(Json(()))
+}
+
+pub async fn still_expects(State(server): Shared, body: Body) -> Answer<bool> {
+    Ok(Json(server.host.still_expects(&receive(&server, body).await?)))
+}
+
+pub async fn prolong(State(server): Shared, body: Body) -> Answer<u64> {
+    Ok(Json(server.host.prolong(receive(&server, body).await?)?))
+}
+
+pub async fn flush(State(server): Shared, body: Body) -> Answer<bool> {
+    Ok(Json(server.host.flush_for_move(receive(&server, body).await?).await?))
+}
+
+pub async fn hand_over(State(server): Shared, body: Body) -> Answer<Outcome> {
+    let order: HandOver = receive(&server, body).await?;
+    let session = server.lock_session(order.session);
+    let handed_over = session.await.map(|_locked| server.host.hand_over(order))?;
+    Ok(Json(await_outcome(&server, handed_over).await?))
 }
 
 pub async fn publish_heat(State(server): Shared, body: Body) -> Answer<()> {
@@ -102,7 +123,9 @@ pub async fn publish_heat(State(server): Shared, body: Body) -> Answer<()> {
     let found = server.find(&tenant, None, None, Subject::Any, Instant::now(), START_LIMIT).await;
     // `moved` would be a redirect, and there is nowhere to send the controller.
     let tenant = found.map_err(Error::unavailable)?;
-    Ok(Json(tenant.publish_heat().await.map_err(Error::unavailable)?))
+    // The target can fetch only what is durable.
+    let (published, _) = tokio::join!(tenant.publish_heat(), tenant.flush(None, START_LIMIT));
+    Ok(Json(published.map_err(Error::unavailable)?))
 }
 
 pub async fn warm(State(server): Shared, body: Body) -> Answer<Option<Obstacle>> {

@@ -23,9 +23,10 @@ use axum::{Json, Router};
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{
     ATTACH_BATCH_PATH, ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH,
-    HAND_OVER_PATH, INSPECT_PATH, LEND_PATH, LIST_BRANCHES_PATH, LIST_REVOCATIONS_PATH,
-    LOCATE_PATH, NEEDS_PURGE_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
-    REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
+    EXPECT_PATH, FLUSH_PATH, HAND_OVER_PATH, INSPECT_PATH, LEND_PATH, LIST_BRANCHES_PATH,
+    LIST_REVOCATIONS_PATH, LOCATE_PATH, NEEDS_PURGE_PATH, PROBE_PATH, PROLONG_PATH,
+    PUBLISH_HEAT_PATH, PURGE_PATH, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STILL_EXPECTS_PATH,
+    STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{ClusterQuery, Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -64,11 +65,16 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/pin", post(tenants::pin))
         .route("/v1/tenants/{tenant}/unpin", post(tenants::unpin))
         .layer(from_fn_with_state(server.clone(), redirect_moved))
+        .route("/v1/tenants/{tenant}/route", get(tenants::successor))
         .route(ATTACH_PATH, post(control::attach))
         .route(ATTACH_BATCH_PATH, post(control::attach_batch))
         .route(DETACH_PATH, post(control::detach))
         .route(STOP_PATH, post(control::stop))
         .route(COMMIT_PATH, post(control::commit))
+        .route(EXPECT_PATH, post(control::expect))
+        .route(FLUSH_PATH, post(control::flush))
+        .route(STILL_EXPECTS_PATH, post(control::still_expects))
+        .route(PROLONG_PATH, post(control::prolong))
         .route(HAND_OVER_PATH, post(control::hand_over))
         .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
         .route(WARM_PATH, post(control::warm))

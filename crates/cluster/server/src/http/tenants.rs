@@ -18,7 +18,7 @@ use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, Lock, LsnAt, LsnAtQuery,
     MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery, PageQuery, PinQuery, PinnedIndex,
-    RaiseHorizon, TargetQuery, TenantState, TenantUsage, VersionQuery,
+    RaiseHorizon, RouteAnswer, TargetQuery, TenantState, TenantUsage, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -167,6 +167,14 @@ pub async fn show(asked: Asked) -> Answer {
 
 pub async fn usage(asked: Asked) -> Result<Json<TenantUsage>, Refusal> {
     Ok(Json(asked.find().await?.usage().await?))
+}
+
+/// Where this server has lately handed the tenant over to, for a client that can reach no controller.
+pub async fn successor(asked: Asked) -> Result<Json<RouteAnswer>, Refusal> {
+    let unknown = || Error::unavailable(format!("only a controller knows where {} is", asked.name));
+    let (route, token_rule) = asked.server.host.successor_of(&asked.name).ok_or_else(unknown)?;
+    asked.subject.check(&asked.name, token_rule)?;
+    Ok(Json(RouteAnswer { route, unconfirmed: true, tenant_id: None, storeless: false }))
 }
 
 pub async fn save_usage(asked: Asked) -> Result<Json<TenantUsage>, Refusal> {

@@ -35,15 +35,7 @@ impl Host {
         generation: Generation,
         create: Option<TenantSettings>,
     ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
-        let order = Attach {
-            tenant,
-            generation,
-            session: Session(0),
-            purpose: Purpose::Serve,
-            receipts: Vec::new(),
-            force: None,
-            restores: None,
-        };
+        let order = Attach::new(tenant, generation, Session(0), Purpose::Serve);
         let slot = self.slot_for(&order);
         let attaching = self.attach(order);
         let host = self.clone();

@@ -83,7 +83,9 @@ impl Host {
         }
         let force = |etag| Force { etag: Some(etag).filter(|etag: &&str| !etag.is_empty()) };
         let consent = |head| self.confirm_order(slot, head).boxed();
+        let last_root = slot.last_root.lock().take().and_then(|it| it.decode());
         let options = AttachOptions {
+            last_root: last_root.as_deref(),
             consent: Some(&consent),
             receipts: &slot.receipts,
             budget: self.index_budget(slot),
@@ -93,6 +95,8 @@ impl Host {
         let attached = attach(store, &slot.name, slot.generation, options).await?;
         self.setbacks.lock().remove(&slot.name);
 
+        let is_named = |server| attached.named_successor() == Some(server);
+        slot.is_successor.store(slot.expected_as.get().copied().is_some_and(is_named), SeqCst);
         let header = attached.header();
         let is_damaged = header.state == IndexState::Damaged;
         self.receipts().record(header, if is_damaged { &[] } else { &slot.receipts });
@@ -106,8 +110,8 @@ impl Host {
 
     /// Resolves once the leader that ordered the attach is known to have led after `head` was written.
     ///
-    /// A later leader may have called a move off, after which the owner commits and takes log as usual.
-    /// The order of a move has the owner's receipt, and a new session ends the slot.
+    /// A late order must not displace an owner that a later leader has chosen. The order of a move has
+    /// the head's receipt, and a new session ends the slot.
     async fn confirm_order(&self, slot: &Slot, head: Receipt) {
         if !slot.has_leaders_receipt || slot.receipts.contains(&head) || slot.force.is_some() {
             return;

@@ -1,7 +1,7 @@
 //! Ends attachments as planned: for a move, for a deletion or a restore, and when the server stops.
 //!
 //! Each begins with a [last flush](crate::write::last_flush), and keeps the proof of that until the
-//! attachment has ended or the leader has called the change off. No timer lets unsaved log in again.
+//! attachment has ended. In a move, that flush's commit also names the successor (rule 20).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -10,16 +10,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewell_index::Edit;
-use tidewell_protocol::control::{HAND_OVER_PAUSE, ORDER_LIMIT, Outcome};
-use tidewell_types::{Error, Generation, Lsn, TenantName};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tidewell_protocol::control::{Flush, HandOver, ORDER_LIMIT, Outcome, Prolong};
+use tidewell_protocol::http::Route;
+use tidewell_types::{Error, Generation, Lsn, SERVING_LEASE, TenantName, TokenRule};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Host;
 use super::outcome::refused;
-use super::slot::Slot;
-use crate::state::writer::Departure;
+use super::slot::{Slot, UNUSED_LIFE};
 use crate::tenant::Tenant;
 
 /// A server that stops waits no longer than this, even for a store that keeps confirming flushes.
@@ -29,14 +28,6 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 500_000;
 /// A commit to a slow store takes several requests, some of which time out at first. This allows for
 /// that, and is less than the 30 s for which the leader waits for an answer.
 const COMMIT_LIMIT: Duration = Duration::from_secs(25);
-
-/// A confirmed hand-over that the leader has not called off.
-pub(super) struct HandOver {
-    pub generation: Generation,
-    confirmed_at: Instant,
-    departure: Arc<Departure>,
-    _pause: DropGuard,
-}
 
 impl Host {
     /// Makes a last flush, and ends the attachment only if that worked (rule 11).
@@ -67,103 +58,107 @@ impl Host {
         async move { stopping.await.map_err(Error::unavailable) }
     }
 
-    /// Makes a last flush, and then takes no log and begins no commit for [`HAND_OVER_PAUSE`] (rule
-    /// 6). After that it writes appends through, until the leader calls the hand-over off.
-    ///
-    /// A server that `is_being_removed` hands over even if it can save only the log, and not the usage.
-    pub async fn hand_over(
-        &self,
-        name: &TenantName,
-        generation: Generation,
-        is_being_removed: bool,
-    ) -> Result<(), Error> {
-        let slot = self.slot_of(name, generation).ok_or_else(|| gone(name, generation))?;
+    /// Saves the log while appends go on, and says whether the store has confirmed a commit meanwhile.
+    /// So writers wait neither for the bulk of the log, nor for a store that is down.
+    pub async fn flush_for_move(&self, order: Flush) -> Result<bool, Error> {
+        let Flush { tenant: name, generation, is_being_removed } = order;
+        let slot = self.slot_of(&name, generation).ok_or_else(|| gone(&name, generation))?;
         let tenant = tenant_of(&slot).await?;
-        // Writers need not wait for the bulk of the log, nor for a store that is down.
+        let before = tenant.index().number();
         let saved = tenant.flush(None, ORDER_LIMIT).await;
         saved.inspect_err(|_| tenant.clear_backlog()).map_err(Error::unavailable)?;
-        if !is_being_removed {
-            // This saves the usage. It is made even if there is none, since the successor cannot
-            // attach to a store that is down, and appends could not be written through meanwhile.
-            let commit = tenant.0.spawn(|it| async move { it.commit(Edit::default()).await });
-            let late = |_| Error::unavailable("the store did not confirm a commit in time");
-            timeout(COMMIT_LIMIT, commit).await.map_err(late)?.map_err(Error::unavailable)?;
-        } else if tenant.save_usage_within(ORDER_LIMIT).await.is_err() {
-            tracing::warn!(tenant = %name, lost = ?tenant.unsaved_usage(), "leaving usage unsaved");
+        if tenant.index().number() > before {
+            return Ok(true);
         }
-        let mut flushed = tenant.last_flush(ORDER_LIMIT).await.map_err(Error::unavailable)?;
-        let called_off = CancellationToken::new();
-        let hand_over = HandOver {
-            generation,
-            confirmed_at: Instant::now(),
-            departure: flushed.departure(),
-            _pause: called_off.clone().drop_guard(),
-        };
-        {
-            let mut hand_overs = self.hand_overs.lock();
-            if slot.has_ended() {
-                return Err(gone(name, generation));
-            }
-            hand_overs.insert(name.clone(), hand_over);
-        }
-        let (paused, is_paused) = oneshot::channel();
-        drop(tenant.0.spawn(|attachment| async move {
-            let _no_appends = flushed;
-            let pause = async {
-                let _no_commits = attachment.writer.committer.lock().await;
-                _ = paused.send(());
-                std::future::pending::<()>().await
+        let limit = if is_being_removed { ORDER_LIMIT } else { COMMIT_LIMIT };
+        let commit = tenant.0.spawn(|it| async move { it.commit(Edit::default()).await });
+        Ok(timeout(limit, commit).await.ok().transpose().map_err(Error::unavailable)?.is_some())
+    }
+
+    /// Begins to hand a tenant over, unless this order has come before, and resolves with the outcome.
+    pub fn hand_over(self: &Arc<Self>, order: HandOver) -> impl Future<Output = Outcome> + use<> {
+        let HandOver { tenant: name, generation, id, successor, .. } = order;
+        let outcome = self.slot_of(&name, generation).map(|slot| {
+            let begin = || {
+                let outcome = Arc::new(SetOnce::new());
+                let depart = self.clone().depart(slot.clone(), successor, outcome.clone());
+                self.context.background.spawn(depart);
+                outcome
             };
-            _ = timeout(HAND_OVER_PAUSE, called_off.run_until_cancelled(pause)).await;
-            Ok(())
-        }));
-        // The pause only spares the successor a race, so the hand-over stands without it.
-        _ = is_paused.await;
-        Ok(())
+            slot.hand_overs.lock().entry(id).or_insert_with(begin).clone()
+        });
+        let host = self.clone();
+        async move {
+            match outcome {
+                Some(outcome) => outcome.wait().await.clone(),
+                None => host.take_ended(&name),
+            }
+        }
     }
 
-    /// Treats an attachment that has yet to open as handed over. `None` if it is busy or has ended.
-    pub(super) fn write_appends_through(&self, slot: &Slot) -> Option<()> {
-        let mut turn = slot.tenant()?.0.writer.appending.try_lock().ok()?;
-        let mut hand_overs = self.hand_overs.lock();
-        if slot.has_ended() || slot.lease.has_opened() {
-            return None;
-        }
-        let hand_over = HandOver {
-            generation: slot.generation,
-            confirmed_at: Instant::now(),
-            departure: Arc::default(),
-            _pause: CancellationToken::new().drop_guard(),
+    async fn depart(
+        self: Arc<Self>,
+        slot: Arc<Slot>,
+        successor: Option<Route>,
+        outcome: Arc<SetOnce<Outcome>>,
+    ) {
+        let departed = async {
+            let tenant = tenant_of(&slot).await?;
+            let Some(successor) = successor else {
+                let _flushed = tenant.last_flush(ORDER_LIMIT).await?;
+                tracing::warn!(tenant = %slot.name, lost = ?tenant.unsaved_usage(), "leaving usage unsaved");
+                slot.was_stopped.store(true, SeqCst);
+                self.end(&slot);
+                let receipt = tenant.index().header().receipt();
+                _ = outcome.set(Outcome::HandedOver { receipt, root: None });
+                return Ok(());
+            };
+            let (_flushed, handed_over) = tenant.last_commit(successor.server, ORDER_LIMIT).await?;
+            slot.was_stopped.store(true, SeqCst);
+            self.forward(successor, tenant.token_rule());
+            _ = outcome.set(handed_over);
+            // Reads go on while the successor attaches, and the leader usually ends them. If it
+            // does not, the head shows when clients should be sent on.
+            while timeout(SERVING_LEASE / 4, slot.ended.cancelled()).await.is_err() {
+                if tenant.0.writer.lease.is_after_last(Instant::now()) {
+                    tenant.0.suspect_replacement();
+                }
+            }
+            Ok::<_, Error>(())
         };
-        *turn = Arc::downgrade(&hand_over.departure);
-        hand_overs.insert(slot.name.clone(), hand_over);
-        Some(())
-    }
-
-    /// At most `most` of the attachments that have been handed over, and have not ended.
-    pub fn handing_over(&self, most: usize) -> Vec<(TenantName, Generation)> {
-        let hand_overs = self.hand_overs.lock();
-        hand_overs.iter().take(most).map(|(name, it)| (name.clone(), it.generation)).collect()
-    }
-
-    /// Lets these attachments take log as usual after one more commit, in answer to a heartbeat that was not composed
-    /// before `sent`. That answer says nothing of a hand-over that has been confirmed since.
-    pub fn call_off_hand_overs(&self, sent: Instant, called_off: &[(TenantName, Generation)]) {
-        for (name, generation) in called_off {
-            let mut hand_overs = self.hand_overs.lock();
-            let is_meant = |it: &HandOver| it.generation == *generation && it.confirmed_at < sent;
-            let is_meant = hand_overs.get(name).is_some_and(is_meant);
-            let ended = is_meant.then(|| hand_overs.remove(name)).flatten();
-            drop(hand_overs);
-            let tenant = self.attached(name).filter(|it| it.generation() == *generation);
-            let Some((HandOver { departure, .. }, tenant)) = ended.zip(tenant) else { continue };
-            // A leader that has lost its records knows nothing of an attach index that is still on its
-            // way to the store. This commit takes that index's number, or else finds the owner fenced.
-            drop(tenant.0.spawn(|attachment| async move {
-                let _departure = departure;
-                attachment.commit(Edit::default()).await
-            }));
+        match departed.await {
+            Ok(()) => {}
+            Err(_) if slot.has_ended() => {
+                self.end(&slot);
+                _ = outcome.set(self.take_ended(&slot.name));
+            }
+            Err(why) => _ = outcome.set(refused(Error::unavailable(why.message))),
         }
+    }
+
+    /// Prolongs the last lease of an owner that is handing over, and reads its clock for the next time.
+    pub fn prolong(&self, Prolong { tenant, generation, from }: Prolong) -> Result<u64, Error> {
+        let slot = self.slot_of(&tenant, generation).ok_or_else(|| gone(&tenant, generation))?;
+        Ok(slot.lease.prolong_last(from))
+    }
+
+    /// Remembers where a tenant has gone, until clients have had time to ask a controller.
+    fn forward(self: &Arc<Self>, route: Route, token_rule: TokenRule) {
+        let (host, forward) = (self.clone(), Arc::new((route, token_rule)));
+        self.forwards.lock().insert(forward.0.tenant.clone(), forward.clone());
+        self.spawn(async move {
+            sleep(UNUSED_LIFE).await;
+            host.shared_lease.running().await;
+            let mut forwards = host.forwards.lock();
+            if forwards.get(&forward.0.tenant).is_some_and(|it| Arc::ptr_eq(it, &forward)) {
+                forwards.remove(&forward.0.tenant);
+            }
+        });
+    }
+
+    /// The successor to which this server has lately handed a tenant over, and which tokens are for it.
+    pub fn successor_of(&self, name: &TenantName) -> Option<(Route, TokenRule)> {
+        self.forwards.lock().get(name).map(|it| (**it).clone())
     }
 
     /// Makes every tenant's last flush, saves its usage, and [stops](Host::stop). It returns how many
@@ -173,7 +168,7 @@ impl Host {
     pub async fn shut_down(&self) -> usize {
         self.is_shutting_down.store(true, SeqCst);
         let mut slots = self.all_slots();
-        slots.retain(|slot| slot.lease.has_opened() && !slot.has_ended());
+        slots.retain(|it| it.lease.has_opened() && !it.has_ended() && !it.was_stopped.load(SeqCst));
         let mut flushes = Vec::new();
         for slot in &slots {
             flushes.push(async move { tenant_of(slot).await?.last_flush(SHUTDOWN_LIMIT).await });
@@ -197,8 +192,10 @@ impl Host {
         let mut unsaved = 0;
         for (slot, _) in slots.iter().zip(&counted).filter(|(_, proof)| proof.is_none()) {
             // A tenant may have moved away meanwhile, with all of its log.
-            let has_lost =
-                |it: &&Tenant| !slot.has_ended() || !it.is_durable(it.progress().ingested.lsn);
+            let has_lost = |it: &&Tenant| {
+                let is_saved = slot.has_ended() && it.is_durable(it.progress().ingested.lsn);
+                !is_saved && !slot.was_stopped.load(SeqCst)
+            };
             let Some(tenant) = slot.tenant().filter(has_lost) else { continue };
             let lost = tenant.unsaved_usage();
             tracing::warn!(tenant = %slot.name, ?lost, "the last flush failed");
@@ -206,6 +203,20 @@ impl Host {
         }
         self.stop();
         unsaved
+    }
+}
+
+impl Slot {
+    /// Resolves once every order to hand over has been refused. If one has not, it ends the
+    /// attachment, so that a new leader attaches the tenant again.
+    pub(super) async fn hand_overs_refused(&self) {
+        let outcomes = Vec::from_iter(self.hand_overs.lock().values().cloned());
+        for outcome in outcomes {
+            if !matches!(outcome.wait().await, Outcome::Refused { .. }) {
+                self.ended.cancel();
+                std::future::pending().await
+            }
+        }
     }
 }
 

@@ -21,6 +21,7 @@ impl Host {
     /// Prepares a registration: it empties the leader's list, and ends every attachment that has
     /// not opened (S2). It returns the others.
     pub fn leave_session(&self) -> Vec<Held> {
+        self.expected.lock().clear();
         let mut holding = Vec::new();
         for slot in self.all_slots() {
             slot.lease.unlist();
@@ -44,6 +45,8 @@ impl Host {
         let check = |slot: Arc<Slot>| {
             *slot.unchecked_since.lock() = (!slot.lease.covers(answered)).then_some(answered);
             async move {
+                // An earlier leader's successor may open without this one hearing of it.
+                slot.ended.run_until_cancelled(slot.hand_overs_refused()).await?;
                 slot.ended.run_until_cancelled(slot.checked(Urgency::Background)).await?;
                 Some((slot.name.clone(), slot.generation))
             }
@@ -72,18 +75,16 @@ impl Host {
         }
     }
 
-    /// Whether a read of the revocations could extend any lease, or open any attachment.
+    /// Whether a read of the revocations could extend any lease.
     pub fn needs_revocations(&self) -> bool {
         let now = Instant::now();
-        self.slots().values().any(|slot| slot.lease.covers(now) || slot.may_open_on_notice())
+        self.slots().values().any(|slot| slot.lease.covers(now))
     }
 
-    /// Reads the store's revocations, and extends the running leases that none covers (S3). It also
-    /// opens the attachments whose predecessors have given notice (S6).
+    /// Reads the store's revocations, and extends the running leases that none covers (S3).
     pub async fn extend_leases_from_store(&self) {
         if let Ok(read) = self.context.revocations.list(&self.context.store).await {
             self.extend_leases(&read);
-            self.open_on_notices();
         }
     }
 

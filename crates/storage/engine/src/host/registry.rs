@@ -126,6 +126,8 @@ impl Host {
         if let Some(slot) = slots.get(&order.tenant).filter(is_current) {
             return slot.clone();
         }
+        self.meet_expectation(&new);
+        self.forwards.lock().remove(&order.tenant);
         // A renewal finds only the slots in the map, so the older one ends before the lock is free.
         if let Some(older) = slots.insert(order.tenant.clone(), new.clone()) {
             self.end(&older);
@@ -158,12 +160,6 @@ impl Host {
         let mut slots = self.slots_mut();
         if slots.get(&slot.name).is_some_and(|current| Arc::ptr_eq(current, slot)) {
             slots.remove(&slot.name);
-        }
-        drop(slots);
-        let mut hand_overs = self.hand_overs.lock();
-        if hand_overs.get(&slot.name).is_some_and(|it| it.generation == slot.generation) {
-            hand_overs.remove(&slot.name);
-            self.give_notice(slot);
         }
     }
 

@@ -11,15 +11,16 @@
 //! No [`Tenant`] exists until a change is confirmed. So until then the attachment can take no log,
 //! answer no request and pass no check (rule 11).
 
-use std::sync::atomic::AtomicBool;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_index::{Attached, Committer, HeadChecker, Sweeper};
-use tidewell_protocol::control::{Attach, Commit, Outcome, Purpose, RestoreSource};
-use tidewell_types::{Error, Generation, IndexState, Receipt, TenantName};
+use tidewell_protocol::control::{Attach, Commit, EncodedRoot, Outcome, Purpose, RestoreSource};
+use tidewell_types::{Error, Generation, IndexState, Receipt, ServerId, TenantName};
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Host;
@@ -32,7 +33,7 @@ use crate::tenant::Tenant;
 const EAGER_TIME: Duration = Duration::from_secs(3);
 /// An attachment that gets neither a lease nor a change ends after this long. Its order may have
 /// been delayed past the leader's detach, and nobody else would then end it.
-const UNUSED_LIFE: Duration = Duration::from_secs(60);
+pub(super) const UNUSED_LIFE: Duration = Duration::from_secs(60);
 
 pub(super) struct Slot {
     pub name: TenantName,
@@ -40,6 +41,14 @@ pub(super) struct Slot {
     pub purpose: Purpose,
     pub force: Option<String>,
     pub restores: Option<Box<RestoreSource>>,
+    /// The attach takes it.
+    pub last_root: parking_lot::Mutex<Option<EncodedRoot>>,
+    /// This server's id, if a hand-over to this attachment was [expected](Host::expect).
+    pub expected_as: OnceLock<ServerId>,
+    /// Whether its attach has then replaced an index that names this server.
+    pub is_successor: AtomicBool,
+    /// The outcome of each order to hand over, by its id.
+    pub hand_overs: parking_lot::Mutex<BTreeMap<u64, Arc<SetOnce<Outcome>>>>,
     /// The receipts that the attach tests.
     pub receipts: Vec<Receipt>,
     /// Whether any of them came with the order.
@@ -57,7 +66,7 @@ pub(super) struct Slot {
     pub tombstone: OnceLock<(Sweeper, HeadChecker)>,
     /// Held during a sweep of the tombstone.
     pub purging: tokio::sync::Mutex<()>,
-    /// Whether it is being ended by a stop whose last flush is confirmed.
+    /// Whether it is ending as ordered, and all its acknowledged log is durable.
     pub was_stopped: AtomicBool,
     pub ended: CancellationToken,
 }
@@ -74,6 +83,10 @@ impl Slot {
             purpose: order.purpose,
             force: order.force.clone(),
             restores: order.restores.clone(),
+            last_root: order.last_root.clone().into(),
+            expected_as: OnceLock::new(),
+            is_successor: AtomicBool::new(false),
+            hand_overs: Default::default(),
             receipts,
             has_leaders_receipt: !order.receipts.is_empty(),
             lease: Lease::unopened(host.shared_lease.clone()),
@@ -215,16 +228,13 @@ impl Host {
     async fn gets_first_lease(&self, slot: &Slot) -> bool {
         let wait = async {
             let counted = self.hurry_heartbeats();
+            if slot.is_successor.load(SeqCst) {
+                let (opened, alone) = (slot.lease.opened(), self.open_as_successor(slot));
+                return tokio::select! { biased; () = opened => {}, () = alone => {} };
+            }
             _ = timeout(EAGER_TIME, slot.lease.opened()).await;
             drop(counted);
-            let unwanted = async {
-                sleep(UNUSED_LIFE).await;
-                // While no leader is heard, its predecessor's notice may come at any time.
-                if slot.may_open_on_notice() {
-                    self.shared_lease.running().await;
-                }
-            };
-            tokio::select! { biased; () = slot.lease.opened() => {}, () = unwanted => {} }
+            _ = timeout(UNUSED_LIFE, slot.lease.opened()).await;
         };
         Box::pin(slot.ended.run_until_cancelled(wait)).await;
         slot.lease.has_opened()

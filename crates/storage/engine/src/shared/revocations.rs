@@ -55,11 +55,6 @@ impl RevocationCache {
         self.seen.lock().keys().copied().collect()
     }
 
-    pub fn has_seen(&self, revocation: &Revocation) -> bool {
-        let seen = self.seen.lock();
-        seen.get(&revocation.id).is_some_and(|it| it.contents.as_deref() == Some(revocation))
-    }
-
     pub fn insert(&self, id: RevocationId, revocation: Option<Revocation>) {
         let now = Instant::now();
         let seen = Seen { contents: revocation.map(Arc::new), first: now, last: now };

@@ -21,7 +21,6 @@ use tokio::time::Instant;
 const OPENED: u8 = 1;
 const CLOSED: u8 = 2;
 const LISTED: u8 = 4;
-const SAVING: u8 = 8;
 
 /// The end of the leases of all the attachments in the leader's list.
 // Every request reads it, so it must not share a cache line with anything that is written often.
@@ -89,6 +88,8 @@ impl SharedLease {
 pub struct Lease {
     flags: AtomicU8,
     own_end_nanos: AtomicU64,
+    /// No renewal lets a request pass that arrives after this (rule 20).
+    last_end_nanos: AtomicU64,
     shared: Arc<SharedLease>,
     changed: Notify,
 }
@@ -98,6 +99,7 @@ impl Lease {
         Arc::new(Lease {
             flags: AtomicU8::new(0),
             own_end_nanos: AtomicU64::new(0),
+            last_end_nanos: AtomicU64::new(u64::MAX),
             shared,
             changed: Notify::new(),
         })
@@ -131,7 +133,6 @@ impl Lease {
 
     /// Notes that the leader lists the attachment, which opens it (S6).
     pub fn list(&self) {
-        self.flags.fetch_and(!SAVING, SeqCst);
         self.open_with(LISTED);
     }
 
@@ -150,20 +151,30 @@ impl Lease {
         self.open_with(0);
     }
 
-    /// Opens the attachment, and leaves it to earn a lease (S4). It may then commit, but it answers
-    /// nothing before [`Lease::finish_saving`], or before the leader lists it.
-    pub fn open_to_save(&self) {
-        self.open_with(SAVING);
+    /// Opens the attachment, and leaves it to earn a lease (S4).
+    pub fn open(&self) {
+        self.open_with(0);
     }
 
-    /// Whether requests wait for the WAL that the attachment took before it opened to be durable.
-    pub fn is_saving(&self) -> bool {
-        self.flags.load(SeqCst) & SAVING != 0
+    /// Lets requests pass for one more lease at most. To be called before an index that names a
+    /// successor is sent, since that successor waits no longer.
+    pub fn begin_last(&self) {
+        self.last_end_nanos.fetch_min(self.shared.nanos(Instant::now() + SERVING_LEASE), SeqCst);
     }
 
-    pub fn finish_saving(&self) {
-        self.flags.fetch_and(!SAVING, SeqCst);
-        self.changed.notify_waiters();
+    /// Whether a request that arrived at `time` is too late for the last lease.
+    pub fn is_after_last(&self, time: Instant) -> bool {
+        let end = self.last_end_nanos.load(SeqCst);
+        end != u64::MAX && end <= self.shared.lapsed_until(time)
+    }
+
+    /// Lets the last lease run from an earlier result of this call, if one is given.
+    pub fn prolong_last(&self, from: Option<u64>) -> u64 {
+        let now = self.shared.nanos(Instant::now());
+        if let Some(from) = from.filter(|&from| from <= now) {
+            self.last_end_nanos.fetch_max(from + SERVING_LEASE.as_nanos() as u64, SeqCst);
+        }
+        now
     }
 
     fn open_with(&self, more_flags: u8) {

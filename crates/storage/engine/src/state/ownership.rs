@@ -42,7 +42,7 @@ impl NotRestarted {
 impl Attachment {
     /// Whether a request that arrived at `arrived` may be answered now (S1).
     pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
-        Ok(self.has_lease(arrived)? && !self.writer.lease.is_saving())
+        Ok(self.has_lease(arrived)? && !self.writer.lease.is_after_last(arrived))
     }
 
     fn has_lease(&self, time: Instant) -> Result<bool, Error> {
@@ -72,8 +72,7 @@ impl Attachment {
             if waited >= limit {
                 return Err(self.lacks_lease(has_opened));
             }
-            // The flush for which requests wait earns its own lease.
-            if has_opened && !lease.is_saving() {
+            if has_opened && !lease.is_after_last(arrived) {
                 self.restart_lease_in_background();
             }
             let step = WAIT_STEP.min(limit - waited);
@@ -86,7 +85,9 @@ impl Attachment {
     fn lacks_lease(&self, has_opened: bool) -> Error {
         let name = &self.namespace.tenant;
         Error::unavailable(match has_opened {
-            true if self.writer.lease.is_saving() => format!("{name} is saving its resent WAL"),
+            true if self.writer.lease.is_after_last(Instant::now()) => {
+                format!("{name} is being handed over")
+            }
             true => format!("neither the store nor the leader says that {name} is still here"),
             false => format!("{name} waits for its former owner's lease to run out"),
         })

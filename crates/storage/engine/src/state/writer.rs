@@ -5,7 +5,10 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewell_index::{Committer, Edit, HeadChecker, Names, Sweeper};
+use tidewell_protocol::control::Outcome;
 use tidewell_resources::{Meter, prefetch_memory};
+use tidewell_types::ServerId;
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use crate::shared::context::Context;
@@ -15,20 +18,19 @@ use crate::state::log::Log;
 use crate::state::size_limit::SizeLimit;
 use crate::state::write_lock::WriteLock;
 
-/// Exists while the leader may replace the attachment on the strength of its
-/// [last flush](crate::write::last_flush).
-#[derive(Default)]
-pub struct Departure;
+/// Exists while every append is written through: to keep writers from refilling a backlog for which a
+/// [last flush](crate::write::last_flush) was too slow, or because no leader knows the owner to be open.
+pub struct DurableOnly;
 
 /// The right to extend the log.
-pub type AppendTurn = tokio::sync::OwnedMutexGuard<Weak<Departure>>;
+pub type AppendTurn = tokio::sync::OwnedMutexGuard<Weak<DurableOnly>>;
 
 pub struct Writer {
     /// Readers' threads take this lock, so it is never held for work that grows with an append.
     pub log: Mutex<Log>,
     /// Held by the one append that is adding records to the memtable, or by a last flush. No append
-    /// may use the memtable while the departure exists.
-    pub appending: Arc<tokio::sync::Mutex<Weak<Departure>>>,
+    /// may use the memtable while that marker exists.
+    pub appending: Arc<tokio::sync::Mutex<Weak<DurableOnly>>>,
     /// This tenant's share of the server's undurable log.
     pub undurable: Meter,
     /// This tenant's share of the server's bookkeeping for that log.
@@ -37,6 +39,10 @@ pub struct Writer {
     pub committer: tokio::sync::Mutex<Committer>,
     /// Changes of strata that the next commit takes along.
     pub deferred_edit: Mutex<Option<Box<Edit>>>,
+    /// The server to name in the commit that saves the last of the log. That commit takes it.
+    pub successor: Mutex<Option<ServerId>>,
+    /// The answer to the leader, once that commit is confirmed.
+    pub handed_over: SetOnce<Box<Outcome>>,
     pub write_lock: WriteLock,
     pub names: Names,
     /// The pins that this attachment has made: each request's nonce, and the index that it got.
@@ -83,6 +89,8 @@ impl Writer {
             bookkeeping: Meter::default(),
             lag: Lag::default(),
             deferred_edit: Mutex::default(),
+            successor: Mutex::default(),
+            handed_over: SetOnce::new(),
             write_lock: WriteLock::default(),
             names: committer.names(),
             pins: Mutex::default(),

@@ -4,12 +4,14 @@
 //! - A commit begins, and is reported, only under a valid lease (rule 6 of `docs/index-protocol.md`).
 //!   An owner that never paused would otherwise win every race against its successor's attach.
 //! - A leader that answers has the commit's receipt before the commit is reported (rule 13).
+//! - No commit follows one that names a successor (rule 20).
 
 use std::time::Duration;
 
 use tidewell_cache::Provisional;
 use tidewell_index::{CommitError, Committer, Edit};
-use tidewell_types::{Error, Lsn, Mark, Retention};
+use tidewell_protocol::control::{EncodedRoot, Outcome};
+use tidewell_types::{Error, Lsn, Mark, Retention, ServerId};
 use tokio::time::timeout;
 
 use crate::state::attachment::Attachment;
@@ -52,6 +54,9 @@ impl Attachment {
         mut edit: Edit,
         saved: impl FnOnce(),
     ) -> Result<(), Error> {
+        if committer.index().header().successor.is_some() {
+            self.ended.cancelled().await;
+        }
         self.check_live()?;
         self.confirm_lease().await?;
         if let Some(deferred) = self.writer.deferred_edit.lock().take() {
@@ -65,6 +70,7 @@ impl Attachment {
             let log = &mut *self.writer.log.lock();
             log.size_limit.promise(committer.index(), &edit, log.is_inserting)
         };
+        edit.successor = self.take_successor(committer, &edit);
         let removed = layer_report::outline(edit.remove.iter()).collect();
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
         let committed = match committer.commit(edit).await {
@@ -72,8 +78,14 @@ impl Attachment {
             Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
             Err(error) => return Err(self.abandon(&error)),
         };
-        self.confirm_lease().await?;
         let index = committed.index().clone();
+        if index.header().successor.is_some() {
+            let (receipt, root) = (index.header().receipt(), committer.encode_root());
+            let root = root.as_deref().map(EncodedRoot::new);
+            self.context.receipts.record(index.header(), &[]);
+            _ = self.writer.handed_over.set(Box::new(Outcome::HandedOver { receipt, root }));
+        }
+        self.confirm_lease().await?;
         self.context.receipts.record(index.header(), &[]);
         Box::pin(self.context.receipts.wait_until_reported(index.header())).await;
         self.confirm_lease().await?;
@@ -108,6 +120,13 @@ impl Attachment {
             self.wake.sweeper.notify_one();
         }
         Ok(())
+    }
+
+    /// The successor that `edit` is to name, if one is waiting and the edit leaves no log unsaved.
+    fn take_successor(&self, committer: &Committer, edit: &Edit) -> Option<ServerId> {
+        let saved = edit.marks.last().copied().unwrap_or(committer.index().durable());
+        let is_all = |_: &mut ServerId| saved.lsn >= self.writer.log.lock().ingested.lsn;
+        self.writer.successor.lock().take_if(is_all).inspect(|_| self.writer.lease.begin_last())
     }
 
     /// Lets reads in up to `durable`, if that is the end of an append that was saved first.

@@ -1,17 +1,19 @@
 //! The last flush, with which every planned end of an attachment begins (rule 11).
 //!
-//! From the start of that flush, the owner acknowledges nothing that it will not save. At first
-//! appends wait. If they are let in again while a [`Departure`] lasts, each one is
-//! [written through](super::write_through), so no client hears of it before it is durable.
+//! From the start of that flush, the owner acknowledges nothing that it will not save. Appends
+//! wait until the attachment has ended, or the flush has failed.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::{Error, Lsn};
-use tokio::time::{Instant, sleep, timeout};
+use tidewell_index::Edit;
+use tidewell_protocol::control::Outcome;
+use tidewell_types::{Error, Lsn, ServerId};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::state::cancel_flag::ReadRefusal;
-use crate::state::writer::{AppendTurn, Departure};
+use crate::state::writer::{AppendTurn, DurableOnly};
 use crate::tenant::Tenant;
 use crate::write::flush::flush_through;
 
@@ -21,15 +23,8 @@ const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
 const RETRY_TIME: Duration = Duration::from_secs(10);
 
 /// Proves that all acknowledged log is durable. Appends wait for as long as this is kept.
-pub struct LastFlush(AppendTurn);
-
-impl LastFlush {
-    /// Keeps the proof true after this is dropped, for as long as the result is kept.
-    pub fn departure(&mut self) -> Arc<Departure> {
-        let departure = self.0.upgrade().unwrap_or_default();
-        *self.0 = Arc::downgrade(&departure);
-        departure
-    }
+pub struct LastFlush {
+    _turn: AppendTurn,
 }
 
 impl Tenant {
@@ -38,10 +33,41 @@ impl Tenant {
         let save = async {
             let turn = self.0.writer.appending.clone().lock_owned().await;
             self.flush(None, limit).await?;
-            Ok(LastFlush(turn))
+            Ok(LastFlush { _turn: turn })
         };
-        let late = |_| Error::unavailable("the tenant's log could not be saved in time");
-        timeout(limit, save).await.map_err(late).flatten().inspect_err(|_| self.clear_backlog())
+        timeout(limit, save)
+            .await
+            .map_err(|_| late())
+            .flatten()
+            .inspect_err(|_| self.clear_backlog())
+    }
+
+    /// The same, but the commit that saves the last of the log names a successor (rule 20).
+    ///
+    /// Once that commit has been sent it may land at any time, so the `limit` no longer counts.
+    pub(crate) async fn last_commit(
+        &self,
+        successor: ServerId,
+        limit: Duration,
+    ) -> Result<(LastFlush, Outcome), Error> {
+        let (writer, deadline) = (&self.0.writer, Instant::now() + limit);
+        let turn = timeout_at(deadline, writer.appending.clone().lock_owned()).await;
+        let turn = turn.map_err(|_| late())?;
+        *writer.successor.lock() = Some(successor);
+        let save = async {
+            self.flush(None, limit).await?;
+            self.0.spawn(|it| async move { it.commit(Edit::default()).await }).await
+        };
+        let mut confirmed = pin!(self.0.ended.run_until_cancelled(writer.handed_over.wait()));
+        tokio::select! { biased; _ = &mut confirmed => {}, _ = timeout_at(deadline, save) => {
+            if writer.successor.lock().take().is_some() {
+                self.clear_backlog();
+                return Err(late());
+            }
+            confirmed.await;
+        }}
+        let outcome = writer.handed_over.get().ok_or_else(|| self.0.moved())?;
+        Ok((LastFlush { _turn: turn }, Outcome::clone(outcome)))
     }
 
     /// For a flush that ran out of time. It keeps writers from refilling the backlog while the store
@@ -49,13 +75,12 @@ impl Tenant {
     pub(crate) fn clear_backlog(&self) {
         let tenant = self.clone();
         drop(self.0.spawn(|_| async move {
-            let mut _departure = None;
+            let durable_only = Arc::new(DurableOnly);
             while !tenant.is_durable(tenant.progress().ingested.lsn) {
                 let next = Lsn(tenant.progress().durable.lsn.0.saturating_add(1));
                 let next = next.min(tenant.progress().ingested.lsn);
                 flush_through(&tenant.0, next, Instant::now() + PROGRESS_LIMIT).await?;
-                let turn = tenant.0.writer.appending.clone().lock_owned().await;
-                _departure = Some(LastFlush(turn).departure());
+                *tenant.0.writer.appending.lock().await = Arc::downgrade(&durable_only);
             }
             sleep(RETRY_TIME).await;
             Ok(())
@@ -75,4 +100,8 @@ impl Tenant {
         let refusal = self.0.cancel_flag.refuse_reads();
         self.save_usage_within(limit).await.map(|()| refusal)
     }
+}
+
+fn late() -> Error {
+    Error::unavailable("the tenant's log could not be saved in time")
 }

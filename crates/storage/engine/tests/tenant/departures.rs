@@ -28,49 +28,6 @@ async fn with_unsaved_reads(server: &Server) -> (Checked, u64) {
 }
 
 #[test]
-fn however_late_the_successor_attaches_it_inherits_every_acknowledged_append() {
-    simulate(async {
-        let server = Server::new(Setup::manual());
-        let mut owner = Checked::create(&server, "a").await;
-        owner.fill(0..4).await;
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
-        for _ in 0..3 {
-            owner.touch(0..4).await;
-            assert_eq!(owner.tenant.progress().durable, owner.end());
-            owner.check_history().await;
-            sleep(MINUTE).await;
-        }
-        // The marks must not show an append either, until it is durable.
-        let commit = server.bucket.hold(Logged::is_index_put);
-        let entries = owner.images(0..1);
-        assert!(refusal(owner.try_append(entries, SECOND).await).is_retryable());
-        assert_eq!(owner.tenant.progress().ingested, owner.end());
-        commit.release();
-    });
-}
-
-#[test]
-fn a_call_off_lets_writers_go_on_but_spares_a_later_hand_over() {
-    simulate(async {
-        let server = Server::new(Setup::manual());
-        let mut owner = Checked::create(&server, "a").await;
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
-        sleep(SECOND).await;
-        let (sent, reported) = (Instant::now(), server.host.handing_over(10));
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
-        server.host.call_off_hand_overs(sent, &reported);
-        assert_eq!(server.host.handing_over(10), [(name("a"), FIRST)]);
-
-        sleep(SECOND / 10).await;
-        let sent = Instant::now();
-        server.host.call_off_hand_overs(sent, &reported);
-        sleep(SECOND / 2).await;
-        owner.fill(0..4).await;
-        assert!(sent.elapsed() < SECOND && owner.tenant.undurable_bytes() > 0);
-    });
-}
-
-#[test]
 fn a_stop_ends_the_attachment_before_a_waiting_append_gets_its_turn() {
     /// Looks at the tenant at the moment of the wake-up, as an append on another thread might.
     struct Witness(Tenant, OnceLock<bool>);
@@ -155,10 +112,7 @@ fn an_owner_that_cannot_save_its_usage_neither_hands_over_nor_stops() {
         let server = Server::new(Setup::manual());
         let (mut owner, reads) = with_unsaved_reads(&server).await;
         server.bucket.set_down(true);
-        assert_eq!(
-            refusal(server.host.hand_over(&name("a"), FIRST, false).await),
-            ErrorCode::Unavailable
-        );
+        assert_eq!(server.flush_for_move(false).await, Ok(false));
         let stopped = server.host.stop_tenant(name("a"), FIRST).await.unwrap();
         assert!(matches!(stopped, Outcome::Refused { code: ErrorCode::Unavailable, .. }));
         owner.touch(0..4).await;
@@ -186,21 +140,6 @@ fn store_requests_are_saved_without_any_read_but_a_save_does_not_call_for_anothe
         assert!(saved.store_requests >= unsaved.store_requests);
         tenant.save_usage().await.unwrap();
         assert_eq!(tenant.index().header().usage, saved);
-    });
-}
-
-#[test]
-fn a_call_off_takes_effect_only_once_the_owner_has_taken_the_next_number() {
-    simulate(async {
-        let server = Server::new(Setup::manual());
-        let mut owner = Checked::create(&server, "a").await;
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
-        sleep(SECOND).await;
-        let commit = server.bucket.hold(Logged::is_index_put);
-        server.host.call_off_hand_overs(Instant::now(), &server.host.handing_over(10));
-        let entries = owner.images(0..1);
-        assert!(refusal(owner.try_append(entries, SECOND).await).is_retryable());
-        commit.release();
     });
 }
 
@@ -241,19 +180,22 @@ fn usage_that_cannot_be_saved_holds_up_neither_a_removal_nor_the_writers() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let (mut owner, _) = with_unsaved_reads(&server).await;
-        let (a, outage) = (name("a"), server.bucket.hold(Logged::is_index_put));
+        let outage = server.bucket.hold(Logged::is_index_put);
         let write = async {
             sleep(SECOND).await;
             let entries = owner.images(0..1);
             owner.try_append(entries, SECOND).await.unwrap();
         };
         // That append is not durable, so even a removal is refused.
-        assert!(tokio::join!(server.host.hand_over(&a, FIRST, true), write).0.is_err());
+        assert_eq!(tokio::join!(server.flush_for_move(true), write).0, Ok(false));
+        assert!(matches!(server.hand_over(1, None).await, Outcome::Refused { .. }));
         outage.release();
         owner.flush().await;
         owner.check_history().await;
         let _outage = server.bucket.hold(Logged::is_index_put);
-        server.host.hand_over(&a, FIRST, true).await.unwrap();
+        assert_eq!(server.flush_for_move(true).await, Ok(false));
+        assert!(matches!(server.hand_over(2, None).await, Outcome::HandedOver { .. }));
+        assert_eq!(refusal(ask(&owner.tenant).await), ErrorCode::Moved);
     });
 }
 
@@ -301,8 +243,7 @@ fn an_owner_with_nothing_to_save_does_not_hand_over_in_an_outage() {
         let mut owner = Checked::create(&server, "a").await;
         owner.tenant.save_usage().await.unwrap();
         server.bucket.set_down(true);
-        let handed_over = server.host.hand_over(&name("a"), FIRST, false).await;
-        assert_eq!(refusal(handed_over), ErrorCode::Unavailable);
+        assert_eq!(server.flush_for_move(false).await, Ok(false));
         let entries = owner.images(0..1);
         owner.try_append(entries, SECOND).await.unwrap();
     });
@@ -320,7 +261,7 @@ fn a_slow_commit_of_the_usage_prevents_neither_a_hand_over_nor_a_stop() {
                     let outcome = server.host.stop_tenant(name("a"), FIRST).await.unwrap();
                     assert!(matches!(outcome, Outcome::Ended { .. }), "{outcome:?}");
                 } else {
-                    server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
+                    assert_eq!(server.flush_for_move(false).await, Ok(true));
                 }
             };
             let answer = async {
@@ -351,78 +292,23 @@ fn a_writer_that_waits_for_the_lock_hears_at_once_that_the_tenant_has_left() {
 }
 
 #[test]
-fn a_move_that_loses_its_leader_after_the_attach_is_finished_by_the_two_servers() {
-    simulate(async {
-        let server = Server::new(Setup::manual());
-        let target = server.neighbour();
-        let mut owner = server.create_leased("a").await;
-        owner.fill(0..4).await;
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
-        let successor = target.take_over("a", 2).await;
-        target.revoke("a", 1).await;
-        target.host.extend_leases_from_store().await;
-        assert!(!successor.has_opened(), "only the owner's own notice shows that it has ended");
-
-        assert_eq!(refusal(ask(&owner.tenant).await), ErrorCode::Moved);
-        sleep(10 * MINUTE).await;
-        assert!(target.host.needs_revocations());
-        target.host.extend_leases_from_store().await;
-        ask(&successor).await.unwrap();
-        owner.tenant = successor;
-        owner.touch(0..4).await;
-        assert_eq!(owner.tenant.progress().durable, owner.end());
-        owner.check_history().await;
-        assert_eq!(target.host.handing_over(10), [(name("a"), Generation(2))]);
-    });
-}
-
-#[test]
-fn a_target_that_opens_on_a_notice_answers_nothing_until_its_early_wal_is_durable() {
-    simulate(async {
-        let server = Server::new(Setup::manual());
-        let target = server.neighbour();
-        let mut owner = server.create_leased("a").await;
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
-        let successor = target.take_over("a", 2).await;
-        let former = std::mem::replace(&mut owner.tenant, successor);
-        owner.fill(0..4).await;
-        sleep(SECOND).await;
-        assert_eq!(refusal(ask(&former).await), ErrorCode::Moved);
-        sleep(2 * SECOND).await;
-
-        let link = target.bucket.hold(Logged::is_index_put);
-        target.host.extend_leases_from_store().await;
-        assert!(owner.tenant.has_opened());
-        for _ in 0..3 {
-            assert_eq!(refusal(ask(&owner.tenant).await), ErrorCode::Unavailable);
-            sleep(MINUTE).await;
-        }
-        link.release();
-        ask(&owner.tenant).await.unwrap();
-        assert_eq!(owner.tenant.progress().durable, owner.end());
-        owner.check_history().await;
-    });
-}
-
-#[test]
-fn the_attach_of_a_move_that_a_later_leader_has_called_off_fences_nobody() {
+fn a_late_attach_fences_no_owner_that_has_committed_since_its_leader_was_last_heard() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let target = server.neighbour();
         let mut owner = Checked::create(&server, "a").await;
-        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
         let mut late_order = attach_order("a", 2, Purpose::Serve);
         late_order.receipts.push(owner.tenant.index().header().receipt());
         sleep(SECOND).await;
         target.host.renew_leases(Instant::now(), &[]);
-        server.host.call_off_hand_overs(Instant::now(), &server.host.handing_over(10));
+        assert_eq!(server.flush_for_move(false).await, Ok(true));
         sleep(SECOND / 2).await;
         owner.fill(0..4).await;
         let attached = target.host.attach(late_order);
         sleep(SECOND).await;
         owner.flush().await;
 
-        // A leader that is still heard has called nothing off, and merely lacks the last receipt.
+        // A leader that is still heard merely lacks the last receipt.
         let renew = async {
             loop {
                 target.host.renew_leases(Instant::now(), &[]);
@@ -469,7 +355,7 @@ fn a_writer_cannot_refill_the_backlog_for_which_a_hand_over_or_a_stop_was_refuse
             let link = server.bucket.hold(Logged::is_index_put);
             match is_stop {
                 true => _ = server.host.stop_tenant(name("a"), FIRST).await,
-                false => _ = server.host.hand_over(&name("a"), FIRST, false).await.unwrap_err(),
+                false => _ = server.flush_for_move(false).await.unwrap_err(),
             }
             owner.touch(0..4).await;
             link.release();

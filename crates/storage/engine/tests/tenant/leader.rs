@@ -22,15 +22,7 @@ pub async fn ask(tenant: &Tenant) -> Result<(), Error> {
 }
 
 pub fn attach_order(tenant: &str, generation: u64, purpose: Purpose) -> Attach {
-    Attach {
-        tenant: name(tenant),
-        generation: Generation(generation),
-        session: Session(1),
-        purpose,
-        receipts: Vec::new(),
-        force: None,
-        restores: None,
-    }
+    Attach::new(name(tenant), Generation(generation), Session(1), purpose)
 }
 
 pub fn revocation(tenant: &str, generation: u64) -> Revocation {

@@ -16,6 +16,7 @@ mod depth;
 mod drops;
 mod durability;
 mod footprint;
+mod hand_overs;
 mod horizon;
 mod hot_pages;
 mod image_demand;

@@ -3,9 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use tidewell_index::testing::{Kind, Logged};
-use tidewell_protocol::control::{
-    Attach, Change, HAND_OVER_PAUSE, Obstacle, Outcome, Purpose, RestoreSource,
-};
+use tidewell_protocol::control::{Attach, Change, Obstacle, Outcome, Purpose, RestoreSource};
 use tidewell_types::{ErrorCode, Generation, Incarnation, Receipt, TenantSettings};
 use tokio::time::{Instant, sleep};
 
@@ -294,20 +292,5 @@ fn a_forced_change_that_was_cut_short_stays_corrupt_without_gathering_attach_ind
         }
         // The creation wrote two indexes, and so did the forced attach.
         assert_eq!(server.bucket.index_numbers(&name("a")).len(), 4);
-    });
-}
-
-#[test]
-fn an_owner_that_hands_over_saves_its_log_and_then_leaves_the_next_number_free_for_a_while() {
-    simulate(async {
-        let server = Server::new(Setup::manual());
-        let mut owner = server.create_leased("a").await;
-        owner.touch(0..4).await;
-        server.host.hand_over(&name("a"), Generation(1), false).await.unwrap();
-        let handed_over = Instant::now();
-        assert_eq!(owner.tenant.progress().durable, owner.end());
-        owner.touch(0..4).await;
-        owner.tenant.flush(None, WAIT).await.unwrap();
-        assert!(handed_over.elapsed() >= HAND_OVER_PAUSE);
     });
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
-use tidewell_types::{IndexState, Lsn, Malformed, Mark, TenantSettings, TimeRun, UsageCounts};
+use tidewell_types::{
+    IndexState, Lsn, Malformed, Mark, ServerId, TenantSettings, TimeRun, UsageCounts,
+};
 
 use super::format::{decode_chunk, encode_chunk};
 use super::header::{Borrower, Header, MOST_BORROWERS, RECENT_MARKS, RetiredFor, TooManyRetired};
@@ -53,6 +55,9 @@ pub enum Rejection {
     /// The index is a tombstone, or is damaged.
     #[error("the name has no tenant to edit")]
     NoTenant,
+    /// The index names a successor, so only an attach may follow it.
+    #[error("the tenant has been handed over")]
+    HandedOver,
 }
 
 /// An edit whose proofs of upload have been checked.
@@ -72,6 +77,7 @@ pub(crate) struct Change<'a> {
     /// Borrowers that a sweep has found to borrow nothing any more.
     pub(crate) returned: &'a [Borrower],
     pub(crate) horizon_entry: Option<TimeRun>,
+    pub(crate) successor: Option<ServerId>,
     /// When it is proposed.
     pub(crate) now: Moment,
 }
@@ -202,7 +208,10 @@ fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection
     if matches!(header.state, IndexState::Tombstone | IndexState::Damaged) {
         return Err(Rejection::NoTenant);
     }
-    let mut next = header.next();
+    if header.successor.is_some() {
+        return Err(Rejection::HandedOver);
+    }
+    let mut next = Header { successor: change.successor, ..header.next() };
     next.marks.extend_from_slice(change.marks);
     if !next.marks.is_sorted_by(|older, newer| older.lsn < newer.lsn) {
         return Err(Rejection::MarksFall);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_types::{
     Cursor, Digest, Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Nonce, Retention,
-    TenantId, TenantLimits, TenantSettings, UsageCounts, put_varint,
+    ServerId, TenantId, TenantLimits, TenantSettings, UsageCounts, put_varint,
 };
 
 use super::fields::{
@@ -40,6 +40,7 @@ const HAS_SUCCESSION: u64 = 64;
 const HAS_ORIGIN: u64 = 128;
 const HAS_ID: u64 = 256;
 const HAS_GAPS: u64 = 512;
+const HAS_SUCCESSOR: u64 = 1024;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -151,6 +152,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (HAS_SUCCESSION, has_succession),
         (HAS_ID, true),
         (HAS_GAPS, !gaps.is_empty()),
+        (HAS_SUCCESSOR, header.successor.is_some()),
     ];
     put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -197,16 +199,18 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         put_varint(out, gaps.iter().count() as u64);
         gaps.iter().for_each(|gap| put_numbers(out, gap));
     }
+    out.extend(header.successor.iter().flat_map(|server| server.0.to_le_bytes()));
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.varint()?;
-    if flags >= 2 * HAS_GAPS {
+    if flags >= 2 * HAS_SUCCESSOR {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
     let mut header = Header {
         is_released: flags & IS_RELEASED != 0,
+        successor: None,
         has_unknown_lists: flags & HAS_UNKNOWN_LISTS != 0,
         number,
         state: choice(fields, &STATES)?,
@@ -264,6 +268,8 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
             header.succession.gaps = header.succession.gaps.with([gap]);
         }
     }
+    header.successor =
+        (flags & HAS_SUCCESSOR != 0).then(|| fields.u32().map(ServerId)).transpose()?;
     Ok(header)
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Serialize, Serializer};
 use tidewell_layer::Namespace;
 use tidewell_types::{
-    Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, TenantName, TenantSettings,
-    UsageCounts,
+    Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, ServerId, TenantName,
+    TenantSettings, UsageCounts,
 };
 
 use super::moment::Moment;
@@ -48,6 +48,8 @@ pub struct Header {
     pub state: IndexState,
     /// Whether it is certain that no owner can still answer for the name (rule S7).
     pub is_released: bool,
+    /// The server to which the owner has handed the tenant over with this index, its last (rule 20).
+    pub successor: Option<ServerId>,
     /// Rises with every change of settings, creation, deletion, restore and undelete (rule 16).
     pub version: u64,
     /// Receipts of lower generations are void, because an operator gave them up (rule 15).
@@ -181,6 +183,7 @@ impl Header {
             number: 0,
             state: IndexState::Tombstone,
             is_released: true,
+            successor: None,
             version: 0,
             void_below: Generation(0),
             horizon: Lsn(0),
@@ -206,7 +209,8 @@ impl Header {
     pub(crate) fn next(&self) -> Header {
         let is_forced = self.state == IndexState::Damaged && !self.is_released;
         let least = if is_forced { first_number_after_loss(self.generation) } else { 0 };
-        Header { number: self.number.saturating_add(1).max(least), ..self.clone() }
+        let number = self.number.saturating_add(1).max(least);
+        Header { number, successor: None, ..self.clone() }
     }
 
     /// The header of the attach index that follows this index.

@@ -82,6 +82,9 @@ pub struct RootSummary {
     pub state: IndexState,
     /// Whether it is certain that no owner can still answer.
     pub released: bool,
+    /// The server to which the owner has handed the tenant over with this index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub successor: Option<tidewell_types::ServerId>,
     /// The generation that created the namespace.
     pub created: Generation,
     /// Which history of the name this is, or `None` for a tombstone.
@@ -136,6 +139,7 @@ impl RootSummary {
             number: header.number,
             state: header.state,
             released: header.is_released,
+            successor: header.successor,
             created: header.namespace.created,
             incarnation: (header.state != IndexState::Tombstone).then_some(header.incarnation),
             generation: header.generation,

@@ -17,7 +17,7 @@ impl World {
             moves.extend(balancer.moves_for_clients(&mut self.placement, self.now));
             moves.extend(balancer.rebalancing_moves(&self.placement, self.now));
             for planned in &moves {
-                assert!(self.placement.make(planned, self.now));
+                assert!(self.make(planned));
                 self.attach(&planned.tenant);
             }
             moves.len()
@@ -99,8 +99,8 @@ fn a_drain_is_not_over_until_the_server_has_let_go() {
     let (mut world, server) = (World::with_tenants(&[1, 0], false), ServerId(0));
     world.placement.drain(server).unwrap();
     let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
-    assert!(world.placement.make(&planned, world.now));
-    assert!(!world.placement.make(&planned, world.now));
+    assert!(world.make(&planned));
+    assert!(!world.make(&planned));
     world.obey(&planned.tenant);
     assert_eq!(world.placement.is_drained(server, world.now), Ok(false));
     assert_eq!(world.obey(&planned.tenant).action, Action::Detach);
@@ -134,9 +134,10 @@ fn a_move_that_was_being_prepared_does_not_end_on_a_server_that_was_drained_mean
     let mut world = World::with_tenants(&[1, 0], false);
     let (tenant, request) = (name("0-0"), Migrate { server: ServerId(1), force: false });
     world.placement.prepare_move(&tenant, &request, world.now).unwrap();
+    let preparation = world.placement.begin_preparation(&tenant);
     world.placement.drain(request.server).unwrap();
     assert_eq!(
-        world.placement.migrate(&tenant, &request, world.now).unwrap_err().code,
+        world.placement.migrate(&tenant, &request, &preparation, world.now).unwrap_err().code,
         ErrorCode::Conflict
     );
 }
@@ -196,7 +197,7 @@ fn a_drain_ends_although_a_tenant_cannot_be_attached_for_its_damaged_index() {
     let (mut world, server) = (World::with_tenants(&[1, 0], false), ServerId(0));
     world.placement.drain(server).unwrap();
     let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
-    assert!(world.placement.make(&planned, world.now));
+    assert!(world.make(&planned));
     let attach = world.next_call(&planned.tenant).unwrap();
     let failed = Event::Failed(Error::unavailable("the store is down"));
     world.placement.apply(&planned.tenant, failed, world.now);

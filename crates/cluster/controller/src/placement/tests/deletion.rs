@@ -15,6 +15,7 @@ impl World {
             Action::Stop { .. } => "stop",
             Action::Commit { change: Change::Release, .. } => "release",
             Action::Commit { .. } => "commit",
+            Action::HandOver { .. } => "hand over",
             Action::Purge => "purge",
         };
         self.converge(&a()).into_iter().map(describe).collect()

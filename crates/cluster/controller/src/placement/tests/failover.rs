@@ -67,7 +67,7 @@ impl World {
             due.for_each(|(server, &seems)| self.appear(server, seems));
             self.placement.fail_over(self.now);
             for planned in Balancer::moves_off_stalled_disks(&self.placement, self.now) {
-                self.placement.make(&planned, self.now);
+                self.make(&planned);
             }
         }
     }

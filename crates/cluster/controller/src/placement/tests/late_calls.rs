@@ -11,6 +11,7 @@ enum Play {
     Create,
     Delete,
     Migrate(u32),
+    HandOver(u32),
     RestartServer(u32),
     /// It starts from any backup. The servers of these bits register again at once.
     RestartLeader(Index, u8),
@@ -37,6 +38,7 @@ fn play() -> impl Strategy<Value = Play> {
         1 => (0..3u32).prop_map(Play::OnlyHear),
         2 => (0..3u32).prop_map(Play::Check),
         2 => Just(Play::Revoke),
+        2 => (0..3u32).prop_map(Play::HandOver),
         10 => Just(Play::Send),
         16 => (any::<Index>(), prop::bool::weighted(0.8))
             .prop_map(|(call, answer)| Play::Land { call, answer }),
@@ -87,8 +89,10 @@ impl Scene {
             }
             Play::Migrate(server) => {
                 let request = Migrate { server: ServerId(server), force: false };
-                _ = world.placement.migrate(&a(), &request, world.now);
+                let preparation = world.placement.begin_preparation(&a());
+                _ = world.placement.migrate(&a(), &request, &preparation, world.now);
             }
+            Play::HandOver(server) => _ = world.hand_over(server),
             Play::RestartServer(server) => _ = world.register(server, boot).unwrap(),
             Play::RestartLeader(backup, back) => {
                 world.restore(self.backups[pick(backup, self.backups.len())].clone());
@@ -126,6 +130,7 @@ impl Scene {
         let is_of_other_session = matches!(
             call.action,
             Action::Attach { session, .. } | Action::Stop { session } | Action::Commit { session, .. }
+                | Action::HandOver { session, .. }
                 if session != world.sessions[&server].0
         );
         if is_of_other_session || call.run.boot != world.boots[&server] {

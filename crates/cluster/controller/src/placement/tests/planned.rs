@@ -1,37 +1,97 @@
 //! No owner that may be alive is replaced without its last flush, except by force or by a failover.
 
-use tidewell_protocol::control::NOTICE_DELAY;
+use tidewell_types::SERVING_LEASE;
 
 use super::*;
 
 impl World {
-    /// Whether the leader calls off the hand-over of `a` that server 0 reports.
-    fn calls_off(&mut self) -> bool {
-        let handing_over = vec![(a(), Generation(1))];
-        let renewal = self.send(Heartbeat { handing_over, ..self.plain_heartbeat(0) }).unwrap();
-        !renewal.called_off.is_empty()
+    fn has_failed(&self, hand_over: u64) -> bool {
+        self.placement.tenants[&a()].hand_over_failure(hand_over).is_some()
     }
 }
 
 #[test]
-fn a_hand_over_is_called_off_only_when_no_move_rests_on_it() {
+fn a_hand_over_is_repeated_until_its_owner_confirms_or_refuses_it() {
     let mut world = World::with_a(2);
-    let preparation = world.placement.begin_preparation(&a());
-    assert!(!world.calls_off());
-    drop(preparation);
-    assert!(world.calls_off());
+    let id = world.hand_over(1).unwrap().unwrap();
+    let first = world.next_call(&a()).unwrap();
+    world.placement.apply(&a(), Event::Failed(Error::unavailable("it timed out")), world.now);
+    let refusal = Outcome::Refused { code: ErrorCode::Unavailable, message: String::new() };
+    assert_eq!(world.answer(&a(), Some(refusal.clone())), first);
+    assert!(world.has_failed(id) && world.converge(&a()).is_empty());
+    assert_eq!((world.lease(), world.placement.tenants[&a()].pin), (Some((0, 1)), None));
 
-    let _of_dead_leader = world.placement.begin_preparation(&a());
-    for has_moved in [false, true] {
-        if has_moved {
-            world.migrate(1);
-            assert!(!world.calls_off());
-        }
-        world.restore(world.records());
-        world.reconnect(0);
-        world.check(0);
-        assert_eq!(world.calls_off(), !has_moved);
+    let id = world.hand_over(1).unwrap().unwrap();
+    world.placement.answered(&a(), &first, &[], &refusal, world.now);
+    assert_eq!(world.converge(&a()).len(), 3);
+    assert_eq!((world.lease(), world.has_failed(id)), (Some((1, 2)), false));
+}
+
+#[test]
+fn whatever_becomes_of_the_owner_the_next_generation_is_its_successors() {
+    let failures: [fn(&mut World); 3] = [
+        |it| {
+            it.placement.apply(
+                &a(),
+                Event::FailedOver { to: ServerId(2), is_in_touch: false },
+                it.now,
+            )
+        },
+        |it| drop(it.register(0, 7)),
+        |it| it.lose(0, &a()),
+    ];
+    for fail in failures {
+        let mut world = World::with_a(3);
+        let id = world.hand_over(1).unwrap().unwrap();
+        fail(&mut world);
+        world.converge(&a());
+        assert_eq!((world.lease(), world.has_failed(id)), (Some((1, 2)), true));
     }
+}
+
+#[test]
+fn an_unforced_move_never_passes_a_successor_that_may_have_opened_by_itself() {
+    let mut world = World::with_a(3);
+    world.hand_over(1).unwrap();
+    for _ in 0..3 {
+        let before = world.placement.tenants[&a()].state().clone();
+        assert_eq!([0, 2].map(|server| world.hand_over(server)), [Ok(None), Ok(None)]);
+        assert_eq!(*world.placement.tenants[&a()].state(), before);
+        world.obey(&a());
+    }
+    assert!(world.hand_over(2).unwrap().is_some());
+
+    // Nor does a later leader, which the successor has yet to register with.
+    world.obey(&a());
+    world.restore(world.records());
+    world.reconnect(0);
+    let mut preparation = world.placement.begin_preparation(&a());
+    preparation.stored = Some(Generation(2));
+    let to = Migrate { server: ServerId(0), force: false };
+    assert_ne!(world.placement.admit_move(&a(), &to, &preparation, world.now), Ok(true));
+}
+
+#[test]
+fn a_forced_move_does_not_wait_for_a_hand_over() {
+    for (server, generation) in [(0, 3), (1, 2), (2, 3)] {
+        let mut world = World::with_a(3);
+        world.hand_over(1).unwrap();
+        let to = Migrate { server: ServerId(server), force: true };
+        let preparation = world.placement.begin_preparation(&a());
+        assert!(world.placement.admit_move(&a(), &to, &preparation, world.now).unwrap());
+        world.placement.migrate(&a(), &to, &preparation, world.now).unwrap();
+        let calls = world.converge(&a());
+        assert!(!calls.iter().any(|it| matches!(it.action, Action::HandOver { .. })));
+        assert_eq!(world.lease(), Some((server, generation)));
+    }
+}
+
+#[test]
+fn a_server_is_not_drained_while_a_tenant_is_being_handed_over_to_it() {
+    let mut world = World::with_a(2);
+    world.hand_over(1).unwrap();
+    world.placement.drain(ServerId(1)).unwrap();
+    assert_eq!(world.placement.is_drained(ServerId(1), world.now), Ok(false));
 }
 
 #[test]
@@ -152,40 +212,21 @@ fn a_move_on_record_is_taken_back_only_if_the_bucket_shows_no_later_owner() {
 }
 
 #[test]
-fn the_route_to_an_owner_that_hands_over_is_confirmed_only_while_it_can_have_given_no_notice() {
-    let mut world = World::with_a(2);
-    let old = world.send(world.plain_heartbeat(0)).unwrap().stamp;
-    world.send(Heartbeat { stamp: Some(old), ..world.plain_heartbeat(0) });
-    world.migrate(1);
-    assert_eq!((world.lease(), world.is_confirmed()), (Some((0, 1)), true));
-    world.now += NOTICE_DELAY;
-    assert!(!world.is_confirmed());
-
-    let handing_over = vec![(a(), Generation(1))];
-    let delayed = Heartbeat { stamp: Some(old), handing_over, ..world.plain_heartbeat(0) };
-    let new = world.send(delayed.clone()).unwrap().stamp;
-    assert!(!world.is_confirmed(), "a heartbeat that was long on its way proves nothing");
-    world.placement.take_touched();
-    world.send(Heartbeat { stamp: Some(new), ..delayed });
-    assert!(world.is_confirmed() && world.placement.take_touched().contains(&a()));
-
-    world.converge(&a());
-    world.now += NOTICE_DELAY;
-    assert_eq!((world.lease(), world.is_confirmed()), (Some((1, 2)), true));
-}
-
-#[test]
-fn nor_is_it_confirmed_for_longer_by_a_leader_whose_records_lack_the_move() {
-    let mut world = World::with_a(2);
-    world.restore(world.records());
-    world.reconnect(0);
-    world.check(0);
-    assert!(world.is_confirmed() && world.calls_off());
-    world.now += NOTICE_DELAY;
-    assert!(!world.is_confirmed(), "the call-off may have been lost");
-
-    let stamp = world.send(world.plain_heartbeat(0)).map(|it| it.stamp);
-    world.send(Heartbeat { stamp, ..world.plain_heartbeat(0) });
-    world.now += NOTICE_DELAY;
-    assert!(world.is_confirmed(), "an owner that stays needs no heartbeats");
+fn the_route_to_an_owner_that_hands_over_is_confirmed_only_until_its_successor_could_open() {
+    for has_answered in [false, true] {
+        let mut world = World::with_a(2);
+        world.hand_over(1).unwrap();
+        world.wait(SERVING_LEASE / 2);
+        if has_answered {
+            world.obey(&a());
+        }
+        assert_eq!((world.lease(), world.is_confirmed()), (Some((0, 1)), true));
+        world.wait(SERVING_LEASE / 2);
+        assert_eq!((world.lease(), world.is_confirmed()), (Some((0, 1)), false));
+        let owner = world.placement.tenants[&a()].lease_holder().unwrap();
+        world.placement.apply(&a(), Event::Prolonged(owner, world.now), world.now);
+        assert!(world.is_confirmed());
+        world.converge(&a());
+        assert_eq!((world.lease(), world.is_confirmed()), (Some((1, 2)), true));
+    }
 }

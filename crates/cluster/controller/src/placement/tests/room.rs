@@ -49,7 +49,7 @@ fn a_drain_passes_over_servers_without_room_and_leaves_a_tenant_that_fits_nowher
     let moves = Balancer::ordered_moves(&mut world.placement, world.now);
     assert_eq!((&moves[0].tenant, moves[0].to), (&large, ServerId(2)));
 
-    assert!(world.placement.make(&moves[0], world.now));
+    assert!(world.make(&moves[0]));
     assert_eq!(world.refuse(&large), 2);
     assert_eq!(world.attach(&large).run.server, ServerId(0));
     let moves = Balancer::ordered_moves(&mut world.placement, world.now);

@@ -13,6 +13,7 @@ impl World {
             }
             "Unchecked" => world.restore(world.records()),
             "Serving" => {}
+            "HandingOver" => _ = world.hand_over(1).unwrap(),
             "Deleted" => {
                 world.request(DELETE);
                 world.converge(&a());
@@ -50,6 +51,7 @@ fn every_state_meets_every_disturbance() {
         ("Attaching",  ["Attaching", "Attaching", "Attaching",  "Unchecked", "Attaching"]),
         ("Fencing",    ["Attaching", "Attaching", "Fencing",    "Unchecked", "Serving"]),
         ("Serving",    ["Attaching", "Attaching", "Serving",    "Unchecked", "Serving"]),
+        ("HandingOver", ["Attaching", "Attaching", "HandingOver", "Unchecked", "HandingOver"]),
         ("Stopping",   ["Attaching", "Attaching", "Stopping",   "Unchecked", "Stopping"]),
         ("Committing", ["Attaching", "Attaching", "Committing", "Unchecked", "Committing"]),
         ("Purging",    ["Attaching", "Attaching", "Purging",    "Unchecked", "Purging"]),
