@@ -336,6 +336,7 @@ pub(crate) fn assemble(
         &threads.memory,
     );
     host.keep_publishing_heat();
+    host.keep_filling_disk();
     host.register_metrics(&mut metrics);
     let keys = environment.keys.clone();
     let admission = Admission::new(keys, config.arriving_bytes(), environment.waiting_bytes);

@@ -176,6 +176,15 @@ impl Host {
         });
     }
 
+    /// Starts the job that fetches the tenants' newest data while the disk has room.
+    pub fn keep_filling_disk(self: &Arc<Self>) {
+        let host = self.clone();
+        self.spawn(async move {
+            let attachments = || host.tenants().into_iter().map(|tenant| tenant.0).collect();
+            heat::fill_in_rounds(&host.context, attachments).await;
+        });
+    }
+
     /// Whether no earlier run had left anything on the disk.
     pub fn started_empty(&self) -> bool {
         self.context.cache.started_empty()

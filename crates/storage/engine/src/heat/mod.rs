@@ -5,6 +5,7 @@
 //!   that has seen few reads cannot lose what the last one knew. A former owner gives way.
 //! - An eviction that was asked for stops the prefetch and empties the map, so no owner undoes it.
 
+mod fill;
 mod prefetch;
 mod preload;
 mod publish;
@@ -18,6 +19,7 @@ use tidewell_index::{Index, Zone};
 use tidewell_layer::StratumKind;
 use tidewell_types::{Lsn, PageNo};
 
+pub use self::fill::fill_in_rounds;
 pub use self::prefetch::{fetch_zones, layers_of, prefetch, warm};
 pub use self::publish::{publish, publish_in_rounds};
 use crate::state::attachment::Attachment;

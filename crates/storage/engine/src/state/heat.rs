@@ -20,6 +20,8 @@ pub struct Heat {
     pub prefetch_began: AtomicBool,
     pub prefetch_called_off: CancellationToken,
     pub prefetching: TaskTracker,
+    /// The number of the last index whose newest layers were all on the disk.
+    pub filled_index: AtomicU64,
     /// It has one permit until the first page has been preloaded.
     pub preload_turns: Semaphore,
     pub has_preloaded: AtomicBool,
@@ -39,6 +41,7 @@ impl Heat {
             prefetch_began: AtomicBool::new(false),
             prefetch_called_off: ended.child_token(),
             prefetching,
+            filled_index: AtomicU64::new(0),
             preload_turns: Semaphore::new(1),
             has_preloaded: AtomicBool::new(false),
         }

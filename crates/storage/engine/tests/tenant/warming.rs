@@ -95,6 +95,29 @@ fn the_next_owner_fetches_what_was_hot_and_nothing_else() {
 }
 
 #[test]
+fn an_idle_tenant_that_has_moved_is_read_in_an_outage_a_minute_later_unless_it_was_evicted() {
+    for is_evicted in [false, true] {
+        simulate(async move {
+            let first = Server::new(setup());
+            let mut subject = spread_out(&first, "t").await;
+            subject.touch(pages()).await;
+            subject.flush().await;
+            let (second, subject) = take_over(&subject, &first).await;
+            second.host.keep_filling_disk();
+            if is_evicted {
+                subject.tenant.evict().await;
+            }
+            sleep(MINUTE).await;
+            second.bucket.set_down(true);
+            for page in pages() {
+                let read = subject.try_check(PageNo(page), subject.tip()).await;
+                assert_eq!(read.is_ok(), !is_evicted, "page {page}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_heat_map_stays_good_after_every_layer_has_been_replaced() {
     simulate(async {
         let first = Server::new(setup());
