@@ -4,8 +4,8 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_resources::Charge;
 use tidewell_store::{
-    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request,
-    Store, Tries, Version,
+    Condition, Failure, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError,
+    Request, Store, Tries, Version,
 };
 use tidewell_types::{IndexState, Malformed, TenantName};
 use tokio::time::Instant;
@@ -186,8 +186,14 @@ impl<'a> Indexes<'a> {
     pub(crate) async fn create(self, header: &Header, object: &Payload) -> Creation {
         let key = header.key();
         let request = self.request(Operation::Put, &key, object.bytes());
-        let put = || self.store.bucket().put(&key, object.clone(), Condition::Absent);
-        if let Ok(version) = self.store.send(request, put).await {
+        let put = || async {
+            match self.store.bucket().put(&key, object.clone(), Condition::Absent).await {
+                // Whichever attempt hears that, no other can land any more.
+                Err(Failure::ConditionFailed) => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        };
+        if let Ok(Some(version)) = Box::pin(self.store.upload(request, put)).await {
             return Creation::Stored(version);
         }
         // An earlier attempt may have landed. The header has the attachment's nonce and the number,

@@ -21,9 +21,11 @@ use crate::metrics::{Metrics, Operation};
 use crate::options::StoreOptions;
 use crate::outage::{FAILURES_IN_A_DOUBT, Outage};
 use crate::pace::Pace;
+use crate::payload::SLICE_BYTES;
 use crate::pins::Pins;
 use crate::request_count::{RequestCount, RequestCounts};
 use crate::s3::S3Bucket;
+use crate::sending::Sending;
 use crate::stall_watch::StallWatch;
 use crate::turns::Turns;
 use crate::variables::OpenError;
@@ -244,11 +246,14 @@ impl Store {
     {
         let mut setbacks = Setbacks::default();
         let watched = self.0.stall_watch.begin(request);
+        let is_sliced = request.operation == Operation::Put && request.bytes > SLICE_BYTES as u64;
+        let sending = is_sliced.then(|| Sending::new(self.0.metrics.sent_bytes.clone()));
         loop {
             turn().await;
             let slot = self.admit(request, setbacks).await?;
             let began = Instant::now();
-            let outcome = self.attempt(request, setbacks, send()).await;
+            let outcome =
+                Sending::during(sending.clone(), self.attempt(request, setbacks, send())).await;
             watched.iter().for_each(|write| write.note_attempt(began, outcome.as_ref().err()));
             match outcome {
                 Ok(reply) => return Ok(reply),
@@ -300,7 +305,8 @@ impl Store {
         self.0.request_counts.record(tenant);
     }
 
-    /// Gives one admitted request its time, and records how it went.
+    /// Gives one admitted request its time, and records how it went. The time of an upload begins
+    /// again whenever that gets further.
     pub(crate) async fn attempt<T>(
         &self,
         request: Request<'_>,
@@ -312,12 +318,12 @@ impl Store {
         // A request that vanished into an outage must not keep its long deadline afterwards.
         let overtaken = async {
             outage.ended().await;
-            sleep(self.deadline(request.bytes, Setbacks::default())).await;
+            Sending::stands_still(self.deadline(request.bytes, Setbacks::default())).await;
         };
         let result = tokio::select! {
             biased;
             result = reply => result,
-            () = sleep(self.deadline(request.bytes, setbacks)) => Err(Failure::TimedOut),
+            () = Sending::stands_still(self.deadline(request.bytes, setbacks)) => Err(Failure::TimedOut),
             () = overtaken => Err(Failure::TimedOut),
         };
         self.0.metrics.note(request.operation, result.as_ref().err(), started.elapsed());

@@ -11,12 +11,15 @@ use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, 
 use reqwest::{Body, Client};
 
 use crate::payload::slices;
+use crate::sending::Sending;
 
 /// Sends `request`, whose headers must state its length.
 pub(crate) async fn send(client: &Client, request: HttpRequest) -> Result<HttpResponse, HttpError> {
     let (head, body) = request.into_parts();
     let pieces = body.into_data_stream().collect::<Vec<_>>().await;
     let slices = slices(pieces.into_iter().collect::<Result<_, _>>()?);
+    let mut count = Sending::counter();
+    let slices = slices.inspect(move |slice| count(slice.len()));
     let body = Body::wrap_stream(stream::iter(slices).map(Ok::<_, Infallible>));
     let request = client.request(head.method, head.uri.to_string()).headers(head.headers);
     let reply = http::Response::from(request.body(body).send().await.map_err(failed)?);

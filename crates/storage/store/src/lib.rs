@@ -30,6 +30,7 @@ mod request_count;
 mod requests;
 mod s3;
 mod secrets;
+mod sending;
 mod signing;
 mod stall_watch;
 mod turns;

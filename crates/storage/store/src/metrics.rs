@@ -45,15 +45,17 @@ pub(crate) struct Metrics {
     answers: Counter,
     pub(crate) read_bytes: Counter,
     pub(crate) written_bytes: Counter,
+    pub(crate) sent_bytes: Counter,
     pub(crate) hedges: Counter,
     pub(crate) clock_skew_seconds: Gauge,
     pub(crate) ignores_checksums: Gauge,
 }
 
 impl Store {
-    /// A number that rises whenever a request succeeds, or a download brings more bytes.
+    /// A number that rises whenever a request succeeds, or a download or a large upload gets further.
     pub fn progress(&self) -> u64 {
-        self.0.metrics.answers.get() + self.0.metrics.read_bytes.get()
+        let Metrics { answers, read_bytes, sent_bytes, .. } = &self.0.metrics;
+        answers.get() + read_bytes.get() + sent_bytes.get()
     }
 }
 
@@ -67,6 +69,7 @@ impl Metrics {
             answers: Counter::default(),
             read_bytes: Counter::default(),
             written_bytes: Counter::default(),
+            sent_bytes: Counter::default(),
             hedges: Counter::default(),
             clock_skew_seconds: Gauge::default(),
             ignores_checksums: Gauge::default(),

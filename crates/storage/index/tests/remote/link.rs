@@ -283,7 +283,6 @@ async fn assert_requests_per_turn(bucket: &TestBucket, most: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the first attempt was given up")]
 async fn a_commit_that_misses_its_deadline_goes_on_beside_its_retries() {
     let bucket = TestBucket::new(1);
     let mut owner = create(&bucket.store(), 0).await;
