@@ -567,7 +567,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [`up --store` took a running cluster's id](up-took-a-running-clusters-id.md)
 - [A backlog on a slow link was never saved](a-backlog-on-a-slow-link-was-never-saved.md)
 - [A backup on a slow link gave up at every run](a-slow-backup-never-ended.md)
-- [A backup on a slow uplink never ends](a-backup-on-a-slow-uplink-never-ends.md) (open)
+- [A backup on a slow uplink never ends](a-backup-on-a-slow-uplink-never-ends.md)
 - [A backup that cannot pin is outrun by compaction](a-backup-that-cannot-pin-is-outrun.md) (open)
 - [A change of limits forgave a rate's debt](a-change-of-limits-forgave-the-debt.md) (partly open)
 - [A damaged attach index passed for a rollback](a-damaged-attach-index-passed-for-a-rollback.md)
@@ -634,7 +634,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Purged pages stay in a branch's layers](purged-pages-stay-in-a-branch.md) (open)
 - [Restored records brought old drains back, and lost ones ended drains](old-records-changed-the-drains.md)
 - [SQLite gave an I/O error for a commit that had not happened](sqlite-gave-io-errors-for-busy-and-full.md) (partly open)
-- [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md) (open)
+- [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md)
 - [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md)
 - [An unforced move dropped WAL that was sent early](an-unforced-move-dropped-early-wal.md)
 - [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md)
