@@ -51,7 +51,9 @@ undurable WAL, but this one is certain to come. So such a target writes appends 
 
 ## The figures
 
-FIGURES
+Twenty tenants moved together under 20,000 reads and 20 MB of WAL a second. With the earlier design, the longest
+wait for an acknowledgement was 554 and 584 ms in two runs, and the p99 of reads 268 and 340 ms. The new design has
+not been timed on a quiet machine. `a_move_takes_one_put_from_each_server_and_no_read` counts its requests.
 
 ## What it cost
 

@@ -18,6 +18,7 @@ A commit of under 1 MiB is one PUT of an index with an inline layer. `Indexes::c
 
 The index goes through `Store::upload` too, and a failed condition of either attempt ends the call. The progress
 of its bytes also restarts its deadline, but a socket's buffer can take most of so small a body at once.
+All 80 were then durable after 101 s and 198 MiB, so retries still take two thirds of the link.
 
 ## The tests
 

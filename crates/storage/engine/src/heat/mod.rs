@@ -3,7 +3,8 @@
 //! - Nothing here can change an answer. It only decides what is on the disk early.
 //! - An owner adds the stored map to its own tally before it replaces that map, so a new owner
 //!   that has seen few reads cannot lose what the last one knew. A former owner gives way.
-//! - An eviction that was asked for stops the prefetch and empties the map, so no owner undoes it.
+//! - An eviction that was asked for stops the prefetch and empties the map, so this owner does not undo
+//!   it. The next one fetches only as it does for any idle tenant.
 
 mod fill;
 mod prefetch;
