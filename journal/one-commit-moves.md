@@ -43,7 +43,7 @@ The first version ended the old owner when its last lease was over, and took the
 a price that had to be paid. `a_tenant_whose_move_meets_an_outage_of_the_store_is_read_all_through_it` failed.
 A target that is cut off cannot tell whether the owner is still being renewed, but the leader can turn that
 round: it prolongs the last lease only on the target's word that it has not attached. That takes three calls
-every 0.2 s, and none in a move that is over by then. It takes back part of the lines that the design had saved.
+every 0.2 s, and none in a move that is over by then.
 
 The first version also let a target that had opened by itself take WAL as usual. A test cut both servers off
 from a living leader, and the target's append was lost in the failover that followed. A failover may lose
@@ -51,9 +51,22 @@ undurable WAL, but this one is certain to come. So such a target writes appends 
 
 ## The figures
 
-Twenty tenants moved together under 20,000 reads and 20 MB of WAL a second. With the earlier design, the longest
-wait for an acknowledgement was 554 and 584 ms in two runs, and the p99 of reads 268 and 340 ms. The new design has
-not been timed on a quiet machine. `a_move_takes_one_put_from_each_server_and_no_read` counts its requests.
+Twenty tenants of 2,048 pages moved together between two servers of two cores, under 5,000 reads and 5 MB of WAL
+a second. Reads asked for the LSN that was the newest 100 ms earlier. The versions ran alternately on a busy
+machine, whose host withheld 0.04 to 0.4 cores. The earlier one was a release build, and the new one a test build.
+
+| Three runs each | Before | After |
+|---|--:|--:|
+| Longest wait for an acknowledgement, ms | 440, 414, 533 | 137, 148, 124 |
+| p99 of reads, ms | 155, 170, 158 | 9.6, 1.3, 1.9 |
+| Slowest read, ms | 337, 315, 420 | 75, 67, 66 |
+
+No read failed. The longest wait is that of the slowest of twenty moves, and includes up to 10 ms of the writer's
+batching. Its parts were not timed. `a_move_takes_one_put_from_each_server_and_no_read` counts the requests.
+`failover.toml` and `rolling-restart.toml` have not been run with this design.
+
+The code did not shrink: without tests it gained 1,071 lines and lost 543. The new state of the leader, the
+prolonging, the passing of the root and the route from the old owner outweigh what went.
 
 ## What it cost
 
