@@ -85,6 +85,7 @@ and a *kept page* is a cached one.
 - [What the disk keeps](cache-policy.md)
 - [Readers share the disk with background work](sharing-the-disk.md)
 - [The disk has one queue, and its files are reused](reusing-files.md)
+- [Layers are written around a disk that readers need](write-around.md)
 - [A restart among 230,000 layers](restart.md)
 
 ## Overload and untrusted clients
@@ -170,7 +171,7 @@ and a *kept page* is a cached one.
 - [Images from cached pages](images-from-memory.md) could save a wrong page, and gave way to proven
   bases and tails.
 - [The first memory budget](memory.md) gave way to owned and charged memory.
-- [Sparing the disk the files that nobody reads](files-nobody-reads.md) gave way to the disk's
+- [Sparing the disk the files that nobody reads](files-nobody-reads.md) gave way to [write-around](write-around.md) and the disk's
   queue.
 - [The first load shedding](overload.md) and
   [the first division of the cores](readers-and-the-background.md) largely gave way to the serving
