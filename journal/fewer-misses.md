@@ -61,6 +61,7 @@ These ran with an eighth of the soak's pages, rates and layers, in 1,400 MB. Eac
 | The same as the second, with early flushes at 0.3 of the size times age | 12,900 | 4,927 | 1.40 |
 
 - **A replaced base** counts for 1/32 of its page's reads. So hot pages keep theirs for late reads, and the clock needs no watermark.
+  That was later [narrowed](write-around.md#two-wrong-guesses) to the bases that a flushed one has replaced.
 - **Early flushes** go by size times age, which makes the fewest flushes for the memory that they free. A lower target for all memtables
   would flush tenants that only trickle, as in `cost.toml`, so a memtable must have 4 MiB. In the small runs that was 0.5 MB, and requests cost a fifth more.
 - **The filter** is for the cost of eviction. About 40% of the hand's samples were in looking at slabs' headers. Its

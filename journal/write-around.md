@@ -50,10 +50,31 @@ Only the last was built. The others' figures are estimates for the soak, except 
 
 ## What it gained
 
-RESULTS
+These are single runs of the soak, cut to 100 or 120 s, on AMD EPYC. No answer was wrong. The later rows have other changes too.
+
+| | Withheld cores | MB/s written | Discards a second | Misses a second at the end | Failed reads | p99, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 0.11 | 382 | 102 | Collapsed at 70 s | 430,000 | Failed |
+| Write-around alone | 0.23 | 78 | 7 | 52,000 | 0 | 1.46 |
+| The same | 0.44 | 88 | 28 | Collapsed at 60 s | 6.5 million | Failed |
+| With spares kept, and [one debt](one-debt.md) | 0.11 | 73 | 8 | 56,000 | 0 | 1.81 |
+
+So the writes fell by four fifths, but the misses kept rising, where they had stayed at 30,000 to 35,000 with the cache's directory in memory.
+The effect of keeping the spares was not measured by itself. [Where the time goes](where-the-time-goes.md) has the whole soak with the fix below.
+
+## Two wrong guesses
+
+**That image jobs were slow because the disk's queue gave them too little.** They did get a larger share, and compacted no more: 11.5 GB in 120 s, against
+27 GB with no disk. So tails grew to 2.8 GB, and took the bases' memory. A trace showed that a job spent 8 to 19 s on a layer that it could write in 0.5 s.
+It put spilled bases back into the table up to 256 pages ahead, the clock evicted those cold pages again, and the job then read each from the store in turn.
+Every such wait gave the clock time to evict more. A job now holds the bytes, and restores a base just before it walks the page.
+
+**That a replaced base need not be spilled.** Images are made at a flushed LSN, so a job needs the base that an unflushed one has replaced. The clock took
+those [first](fewer-misses.md), and a job waited up to 3 s a layer for the store. They now count as current, as do the bases at a running job's LSN.
 
 ## What it costs
 
 - After a crash at the peak, the large tenants' newest deltas come from the store, as after a failover without a standby.
 - So do reads of recent history, until they have paid for a download or have turned the tenant's next flush back to the disk.
-- A base that a later one has replaced is not spilled. An image job or a late read that needs it goes to the store.
+- A base that a flushed one has replaced is not spilled. A late read that needs it goes to the store.
+- The simulation's flushes are mostly too small to be written around, so this rests on the engine's tests and on real runs.
