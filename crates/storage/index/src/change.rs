@@ -72,6 +72,8 @@ pub enum TenantChange {
         index: Arc<Index>,
         /// For how long a live tenant that is replaced is kept.
         grace: Option<Duration>,
+        /// For an index from a backup, until when its tenant is known to have had the name.
+        named_until_unix_ms: Option<u64>,
     },
     /// Sets the flag `released` on a tombstone, which its attach cleared (rule S7).
     /// It leaves the version as it is, and drops the borrowers that borrow nothing any more.
@@ -228,9 +230,9 @@ impl Attached {
             TenantChange::Delete { grace } => (self.deleted(grace)?, LayerMap::default()),
             TenantChange::Purge(incarnation) => (self.purged(incarnation), LayerMap::default()),
             TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
-            TenantChange::Restore { store, index, grace } => {
+            TenantChange::Restore { store, index, grace, named_until_unix_ms } => {
                 self.reserve_instead(budget, index.memory_bytes())?;
-                let header = self.restored(index.header(), grace)?;
+                let header = self.restored(index.header(), grace, named_until_unix_ms)?;
                 let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
                 (header, map)
             }
@@ -275,6 +277,12 @@ impl Attached {
         Ok(())
     }
 
+    /// The Unix millisecond of a change that is made now.
+    pub(crate) fn now_ms(&self) -> u64 {
+        let store_seconds = self.store.bucket().clock_seconds().unwrap_or(0);
+        Succession::now_ms(self.store.unix_ms(), self.leader_unix_ms, store_seconds)
+    }
+
     /// The header of an index that ends the present incarnation, and takes its tenant from `tenant`.
     /// Every change but a release is made by this.
     pub(crate) fn changed(&self, state: IndexState, tenant: &Header) -> Header {
@@ -286,9 +294,7 @@ impl Attached {
             let retention = previous.settings.retention.covering(tenant.settings.retention);
             next.settings = TenantSettings { retention, ..previous.settings };
         }
-        let store_seconds = self.store.bucket().clock_seconds().unwrap_or(0);
-        let now_ms = Succession::now_ms(self.store.unix_ms(), self.leader_unix_ms, store_seconds);
-        next.succession = Succession::after(previous, state, tenant, now_ms);
+        next.succession = Succession::after(previous, state, tenant, self.now_ms());
         next.version = previous.version.saturating_add(1);
         next.is_released = state == IndexState::Tombstone;
         if state != IndexState::Tombstone {

@@ -115,8 +115,14 @@ impl Attached {
         &self,
         source: &Header,
         grace: Option<Duration>,
+        named_until_unix_ms: Option<u64>,
     ) -> Result<Header, Error> {
         let mut next = self.changed(IndexState::Live, source);
+        // A cluster that has never had the name cannot know who has had it elsewhere since the backup.
+        if self.header().state == IndexState::Tombstone && self.header().incarnation.0 == 0 {
+            let gap = named_until_unix_ms.map(|from| [from, self.now_ms()]);
+            next.succession.gaps = next.succession.gaps.with(gap);
+        }
         self.retire_in(&mut next, RetiredFor::Restore, grace)?;
         if self.header().state != IndexState::Live {
             next.namespace = self.new_namespace();

@@ -154,6 +154,26 @@ async fn an_adopted_tenant_refuses_the_tokens_without_an_id_from_between_backup_
 }
 
 #[tokio::test]
+async fn a_tenant_that_is_restored_into_a_new_cluster_refuses_a_later_tenants_tokens() {
+    let estate = Estate::new().await;
+    let (former, new) = tokio::join!(estate.start("former"), estate.start("new"));
+    former.create("shop", "first").await;
+    let mut own = Vec::from(former.issue("shop").await);
+    former.back_up("backup").await;
+    former.run("tenant delete shop").await;
+    former.create("shop", "later").await;
+    let others = former.issue("shop").await;
+    new.restore("shop", "backup").await;
+    own.extend(new.issue("shop").await);
+    for token in &own {
+        new.assert_reads(token, "shop", "first").await;
+    }
+    for token in &others {
+        new.assert_refuses(token, "shop").await;
+    }
+}
+
+#[tokio::test]
 async fn an_imported_tenant_keeps_its_tokens_when_it_is_restored_again() {
     let estate = Estate::new().await;
     let (ours, theirs) = tokio::join!(estate.start("ours"), estate.start("theirs"));

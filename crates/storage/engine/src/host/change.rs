@@ -52,11 +52,12 @@ impl Host {
             Change::Purge { incarnation } => TenantChange::Purge(*incarnation),
             Change::Undelete { index } => TenantChange::Undelete(Some(*index)),
             Change::Restore { source, grace_ms } => {
-                let (store, number) = self.find_restore_source(header.tenant(), source).await?;
+                let (store, number, named_until_unix_ms) =
+                    self.find_restore_source(header.tenant(), source).await?;
                 let index = read_index_at(&store, header.tenant(), number).await;
                 let index = index.map_err(|error| error.refusal())?;
                 let grace = Some(Duration::from_millis(*grace_ms));
-                TenantChange::Restore { store, index: Arc::new(index), grace }
+                TenantChange::Restore { store, index: Arc::new(index), grace, named_until_unix_ms }
             }
             Change::Release => {
                 TenantChange::Release { expire_by_seconds: Some(order.unix_ms / 1000) }
@@ -73,11 +74,12 @@ impl Host {
             let header = found.map_err(|error| refused(Error::unavailable(error)))?.head;
             return header.ok().flatten().map_or(Ok(()), |it| rewind.check(&it)).map_err(refused);
         }
-        let (store, number) = self.find_restore_source(&tenant, &source).await.map_err(refused)?;
+        let (store, number, _) =
+            self.find_restore_source(&tenant, &source).await.map_err(refused)?;
         let Err(error) = check_restorable(&store, &tenant, number).await else { return Ok(()) };
         match self.find_restore_source(&tenant, &source).await {
             // A living owner has committed since, and may have dropped what seemed to be missing.
-            Ok((_, newer)) if newer != number => Ok(()),
+            Ok((_, newer, _)) if newer != number => Ok(()),
             _ => Err(refused(error)),
         }
     }
@@ -91,7 +93,7 @@ impl Host {
         source: &RestoreSource,
         verified: Option<Receipt>,
     ) -> Result<Receipt, Error> {
-        let (store, number) = self.find_restore_source(&slot.name, source).await?;
+        let (store, number, _) = self.find_restore_source(&slot.name, source).await?;
         let index = read_index_at(&store, &slot.name, number).await;
         let index = index.map_err(|error| error.refusal())?;
         let memory = self.index_budget(slot).map(|budget| budget.reserve(index.memory_bytes()));
@@ -103,18 +105,22 @@ impl Host {
         Ok(receipt)
     }
 
-    /// The store that has the index to restore, and the number of that index.
+    /// The store that has the index to restore, and the number of that index. A backup also tells
+    /// until when its tenant had the name.
     async fn find_restore_source(
         &self,
         tenant: &TenantName,
         source: &RestoreSource,
-    ) -> Result<(Store, u64), Error> {
-        let mut store = self.context.store.clone();
+    ) -> Result<(Store, u64, Option<u64>), Error> {
+        let store = self.context.store.clone();
         let number = match source {
             RestoreSource::Backup(source) => {
                 let url = backup_url(source);
-                store = Store::open_backup(url, store.options().clone()).map_err(Error::invalid)?;
-                find_in_backup(&store, source, tenant).await.map_err(BackupError::refusal)?
+                let store =
+                    Store::open_backup(url, store.options().clone()).map_err(Error::invalid)?;
+                let found = find_in_backup(&store, source, tenant).await;
+                let (number, named_until_unix_ms) = found.map_err(BackupError::refusal)?;
+                return Ok((store, number, Some(named_until_unix_ms)));
             }
             RestoreSource::Index(number) => *number,
             RestoreSource::Newest => {
@@ -124,7 +130,7 @@ impl Host {
                 return Err(Error::invalid("the tenant's own history is not copied"));
             }
         };
-        Ok((store, number))
+        Ok((store, number, None))
     }
 }
 

@@ -63,12 +63,13 @@ pub fn backup_url(source: &str) -> &str {
 
 /// The number of the index of `tenant` that `source` names. A plain URL names the newest copy. It is
 /// refused if that is empty and an earlier one is not, since merely opening a purged database creates
-/// an empty tenant. It gives `store` the eras by which that finds the index and its layers.
+/// an empty tenant. The second number is the Unix millisecond until which that copy's tenant is known
+/// to have had the name, or 0. It gives `store` the eras by which that finds the index and its layers.
 pub async fn find_in_backup(
     store: &Store,
     source: &str,
     tenant: &TenantName,
-) -> Result<u64, BackupError> {
+) -> Result<(u64, u64), BackupError> {
     let url = backup_url(source);
     let manifest = Manifest::read_required(store, url).await?;
     check_not_adopted(store, url).await?;
@@ -87,7 +88,9 @@ pub async fn find_in_backup(
     } else {
         newest
     };
-    Ok(entry.read_root(Indexes { store, tenant, tries: Tries::Many }).await?.header.number)
+    let root = entry.read_root(Indexes { store, tenant, tries: Tries::Many }).await?;
+    let is_newest = entry.source_in(url) == newest.source_in(url);
+    Ok((root.header.number, if is_newest { manifest.copied_unix_ms(tenant) } else { 0 }))
 }
 
 /// Gives `store` the eras of the cluster or the backup at `url`, even if that has no label.

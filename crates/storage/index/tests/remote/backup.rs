@@ -99,7 +99,7 @@ impl Site {
         let store = self.vault.store();
         let report = scrub_backup(&store, VAULT, &ScrubOptions::default(), |_, _| {}).await;
         assert!(report.as_ref().unwrap().is_sound(), "{report:?}");
-        let number = find_in_backup(&store, VAULT, &tenant()).await.unwrap();
+        let number = find_in_backup(&store, VAULT, &tenant()).await.map(|found| found.0).unwrap();
         read_index_at(&store, &tenant(), number).await.unwrap()
     }
 
@@ -347,7 +347,7 @@ async fn a_deleted_tenant_can_still_be_restored_but_is_not_adopted() {
 
     adopt(&site.vault.store(), VAULT, None).await.unwrap();
     assert_eq!(head(&site.vault, &[]).await.unwrap().state, IndexState::Tombstone);
-    let found = find_in_backup(&site.vault.store(), VAULT, &tenant()).await;
+    let found = find_in_backup(&site.vault.store(), VAULT, &tenant()).await.map(|found| found.0);
     assert!(matches!(found, Err(BackupError::Adopted { .. })));
 }
 

@@ -439,8 +439,12 @@ async fn usage_is_kept_for_exactly_as_long_as_the_tenant_keeps_its_namespace() {
     let used = UsageCounts { reads: 1, log_bytes: 2, store_requests: 3 };
     owner.commit(Edit { used, ..Edit::default() }).await.unwrap();
     let original = owner.committer.index().clone();
-    let restore =
-        || TenantChange::Restore { store: bucket.store(), index: original.clone(), grace: None };
+    let restore = || TenantChange::Restore {
+        named_until_unix_ms: None,
+        store: bucket.store(),
+        index: original.clone(),
+        grace: None,
+    };
     let after = async |next| {
         let index = change(&bucket, "t", next).await.committer.index().clone();
         (index.namespace() == original.namespace(), index.header().usage)
@@ -500,7 +504,12 @@ async fn no_restore_takes_back_a_setting_or_shortens_the_retention() {
     let set = async |mut owner: Owner, settings| {
         owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
         let index = owner.committer.index().clone();
-        TenantChange::Restore { store: bucket.store(), index, grace: Some(DEFAULT_GRACE) }
+        TenantChange::Restore {
+            named_until_unix_ms: None,
+            store: bucket.store(),
+            index,
+            grace: Some(DEFAULT_GRACE),
+        }
     };
     let undo = async || of(change(&bucket, "t", rewind(Rewind::Undo)).await);
     let earlier = set(Owner::attach(bucket.store(), 1).await, settings(1, 5)).await;
@@ -543,7 +552,12 @@ async fn a_scrub_finds_no_loss_in_a_state_that_is_collected_during_its_second_lo
 async fn a_tenant_keeps_its_tokens_through_restores_until_another_has_had_its_name() {
     let bucket = TestBucket::new(1);
     let index = Owner::attach(bucket.store(), 1).await.committer.index().clone();
-    let restore = TenantChange::Restore { store: bucket.store(), index, grace: None };
+    let restore = TenantChange::Restore {
+        named_until_unix_ms: None,
+        store: bucket.store(),
+        index,
+        grace: None,
+    };
     let tokens_from = async || {
         change(&bucket, "t", DELETE).await;
         change(&bucket, "t", restore.clone())
@@ -570,7 +584,12 @@ async fn another_clusters_tenant_of_the_same_name_takes_no_older_tokens() {
     let index = Owner::attach(elsewhere.store(), 1).await.committer.index().clone();
     Owner::attach(bucket.store(), 1).await;
     change(&bucket, "t", PURGE).await;
-    let restore = TenantChange::Restore { store: elsewhere.store(), index, grace: None };
+    let restore = TenantChange::Restore {
+        named_until_unix_ms: None,
+        store: elsewhere.store(),
+        index,
+        grace: None,
+    };
     let restored = change(&bucket, "t", restore).await;
     assert!(restored.committer.index().header().succession.tokens_from_unix_ms > 0);
 }
@@ -580,7 +599,7 @@ async fn an_imported_tenants_tokens_do_not_reach_an_earlier_tenant_of_its_genera
     let (bucket, elsewhere) = (TestBucket::new(1), TestBucket::new(2));
     let first_of = async |from: &Arc<TestBucket>| {
         let index = Owner::attach(from.store(), 1).await.committer.index().clone();
-        TenantChange::Restore { store: from.store(), index, grace: None }
+        TenantChange::Restore { named_until_unix_ms: None, store: from.store(), index, grace: None }
     };
     let (own, imported) = (first_of(&bucket).await, first_of(&elsewhere).await);
     let mut tokens_from = Vec::new();

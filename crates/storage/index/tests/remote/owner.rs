@@ -216,6 +216,7 @@ pub async fn delete(store: &Store, generation: u64, grace: Option<Duration>) -> 
 
 pub fn restore_of(source: &Arc<TestBucket>, index: Index) -> TenantChange {
     TenantChange::Restore {
+        named_until_unix_ms: None,
         store: source.store(),
         index: Arc::new(index),
         grace: Some(DEFAULT_GRACE),

@@ -163,7 +163,9 @@ async fn a_purged_tenant_can_be_restored_although_its_name_has_been_used_again()
     delete(&site.live.store(), 2, None).await;
     Owner::attach(site.live.store(), 3).await;
     site.back_up().await;
-    let find = async |from: &str| find_in_backup(&site.vault.store(), from, &tenant()).await;
+    let find = async |from: &str| {
+        find_in_backup(&site.vault.store(), from, &tenant()).await.map(|found| found.0)
+    };
     // Either tenant may be meant, and the wrong one would be empty or another customer's.
     assert!(find(VAULT).await.unwrap_err().to_string().contains(&format!("#index:{number} ")));
 

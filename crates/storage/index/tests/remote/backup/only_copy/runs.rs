@@ -119,7 +119,7 @@ async fn a_paused_backup_leaves_the_objects_of_a_run_that_followed_a_rollback() 
 
     pause.release();
     assert!(slow.await.is_err());
-    let found = find_in_backup(&site.vault.store(), VAULT, &tenant()).await;
+    let found = find_in_backup(&site.vault.store(), VAULT, &tenant()).await.map(|found| found.0);
     found.expect("the late PUT has replaced an object");
 }
 
