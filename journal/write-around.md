@@ -60,7 +60,7 @@ These are single runs of the soak, cut to 100 or 120 s, on AMD EPYC. No answer w
 | With spares kept, and [one debt](one-debt.md) | 0.11 | 73 | 8 | 56,000 | 0 | 1.81 |
 
 So the writes fell by four fifths, but the misses kept rising, where they had stayed at 30,000 to 35,000 with the cache's directory in memory.
-The effect of keeping the spares was not measured by itself. [Where the time goes](where-the-time-goes.md) has the whole soak with the fix below.
+The effect of keeping the spares was not measured by itself. [The manual](../docs/performance.md) has the whole soak with the fix below.
 
 ## Two wrong guesses
 

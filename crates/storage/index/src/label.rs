@@ -246,8 +246,7 @@ pub async fn init_label(
     if label.eras.last_cluster() == Some(label.id) {
         eras::record_eras(store, &label.eras).await?;
     }
-    store.set_eras(eras::read_eras(store, label.eras.clone()).await?);
-    Ok((label, is_new))
+    Ok((apply_eras(store, Ok(label)).await?, is_new))
 }
 
 /// As [`init_label`], but it keeps whatever the bucket holds, and so begins no era. This is the last

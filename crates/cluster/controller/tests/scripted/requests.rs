@@ -48,12 +48,13 @@ async fn routes_are_given_for_the_tenants_that_exist() {
     let rig = Rig::new(TIMELESS).await;
     let server = rig.add_server(3).await;
     rig.create(&server).await;
-    let expected = json!([{
+    let mut expected = json!([{
         "tenant": "a", "incarnation": 1, "generation": 1,
         "server": 3, "address": "wire:1", "url": server.url, "cluster": CLUSTER,
     }]);
-    assert_eq!(rig.ask("POST", "/v1/routes", json!(["b", "a"])).await.body, expected);
     assert_eq!(rig.get("/v1/tenants").await.body, expected);
+    expected[0]["tenant_id"] = json!("0000000000000000");
+    assert_eq!(rig.ask("POST", "/v1/routes", json!(["b", "a"])).await.body, expected);
     assert_eq!(rig.get("/v1/servers").await.body[0]["tenants"], 1);
 }
 

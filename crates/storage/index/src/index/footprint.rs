@@ -10,7 +10,7 @@ use tidewell_types::{Error, NO_ROOM_FOR_TENANT};
 use super::map::ChunkRef;
 
 /// The header of the index, and the attachment with its standing jobs.
-const TENANT_BYTES: u64 = 16 << 10;
+const TENANT_BYTES: u64 = 17 << 10;
 /// A tile that is a stratum of its own, with its layer.
 const TILE_BYTES: u64 = 184;
 /// Such a tile is stored in 36 bytes or more. One of a wide stratum takes a third less memory. One that
