@@ -21,7 +21,9 @@ and a *kept page* is a cached one.
 6. [Tails stay in memory](bases-and-tails.md), so reads do not wait for compaction. They lie in
    [one structure for each page](page-table.md), which is also the memtable and the cache.
 7. [Holding the soak](holding-the-soak.md) measures the engine's changes together, and shows how it
-   collapses.
+   collapsed.
+8. [Where the time goes](where-the-time-goes.md) sets today's cores and slowest reads beside the
+   hardware's limits.
 
 ## Formats and the object store
 

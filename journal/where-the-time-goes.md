@@ -1,0 +1,126 @@
+# Where the time goes
+
+One server of 16 cores ran the whole of `bench/workloads/soak.toml`: 90 million reads beside 500 MB/s of WAL, for 300 s. The
+machine was a guest with 32 AMD EPYC cores, 128 GB and one virtual disk. The load tool of `d55384f6` drove that build and 0.2.0
+(`4db144c2`) in turns. *Withheld* is the mean number of cores that the host kept from the guest. Bold misses a bound.
+
+| Seed | Build | Failed reads | p50, ms | p99, ms | Worst second's p99, ms | Cores | Withheld |
+|---|---|--:|--:|--:|--:|--:|--:|
+| The file's | `d55384f6` | 0 | 0.12 | **1.24** | **15** | 11.3 | 0.03 |
+| The file's | 0.2.0 | **2,900,000** | 0.50 | **Failed** | **Failed** | 12.6 | 0.02 |
+| 2 | `d55384f6` | 0 | 0.12 | 0.83 | 8.1 | 10.1 | 0.02 |
+| 2 | 0.2.0 | **1,100,000** | 0.22 | **Failed** | **Failed** | 12.4 | 0.17 |
+| 3 | `d55384f6` | 0 | 0.12 | 0.99 | 7.1 | 10.4 | 0.09 |
+
+No answer was wrong. **The server holds the load on 10.1 to 11.3 cores, which is 3.2 to 3.5 times the floor of 3.2.** The aim of
+half of 0.2.0's cores is not met.
+
+| The runs above, in order of seed | `d55384f6` | 0.2.0 |
+|---|---|---|
+| Cores of the read threads | 5.6, 4.8, 4.9 | 6.8, 6.8 |
+| Of the submitters | 0.6, 0.5, 0.5 | 0.5, 0.5 |
+| Of ingest | 2.6, 2.4, 2.5 | 2.1, 2.1 |
+| Of flushes, compaction and uploads | 1.8, 1.7, 1.8 | 2.4, 2.2 |
+| Of the disk threads and the upkeep of memory | 0.6, 0.6, 0.6 | 0.8, 0.7 |
+| Disk reads a second | 36,000, 33,000, 33,000 | 39,000, 41,000 |
+| Written to the disk, MB/s | 113, 110, 113 | 431, 436 |
+| Discards a second | 6, 5, 5 | 107, 96 |
+| Uploaded, GB | 144, 145, 147 | 131, 135 |
+| The WAL's lag at the p99, ms | 16, 14, 14 | 14, 13 |
+| The p99 of the calm seconds, ms, and their share | 1.22 (99%), 0.81 (98%), 0.86 (91%) | Failed |
+
+## Computing, sending, disk and waiting
+
+`perf record -g -e cpu-clock -F 499` sampled the server's cores for 8 s, from about the 90th second of seed 3. The kernel's
+samples are classed by their call stacks. That stretch was the run's busiest, at 12.2 cores against a mean of 10.4, and it
+includes the cost of sampling. So do that run's figures above.
+
+| Cores | Computing | Sockets | Disk path | Wake-ups and the rest of the kernel |
+|---|--:|--:|--:|--:|
+| Read threads | 3.36 | 2.01 | | 0.58 |
+| The submitter | 0.01 | | 0.45 | 0.04 |
+| Ingest | 1.84 | 0.56 | 0.10 | 0.25 |
+| Flushes, compaction and uploads | 1.63 | 0.20 | 0.03 | 0.28 |
+| Others | 0.41 | 0.01 | 0.25 | 0.16 |
+| **All** | **7.25** | **2.77** | **0.83** | **1.31** |
+| Share of the 16 cores | 45% | 17% | 5% | 8% |
+
+The other 24% were idle. The largest single costs are CRC-32C with 1.0 core, which runs its 128-bit variant here, prefetching
+with 0.6, and copies with 0.6 in the program and 0.4 in the kernel.
+
+## Why the slowest reads were slowest
+
+The disk makes about one read for every nine that the server answers, so the slowest 1% are probably the slowest tenth of the
+misses. Under ten reads in a run waited for the object store. No single read was traced. The table sorts each run's seconds by
+their p99, and gives medians for the three seeds.
+
+| Seconds with a p99 of | How many | Disk reads a second | A disk read, ms | Written, MB/s | Withheld |
+|---|---|---|---|---|---|
+| Up to 1 ms | 168, 254, 217 | 35,000, 33,000, 34,000 | 0.15, 0.13, 0.15 | 75, 81, 78 | 0.02, 0.01, 0.01 |
+| 1 to 2 ms | 71, 41, 70 | 38,000, 39,000, 35,000 | 0.22, 0.25, 0.24 | 157, 204, 170 | 0.03, 0.02, 0.06 |
+| 2 to 10 ms | 60, 5, 13 | 38,000, 37,000, 33,000 | 0.23, 0.22, 0.34 | 148, 219, 144 | 0.04, 0.01, 0.82 |
+
+**The slow seconds are those in which the server writes twice as much,** and a disk read then takes half as long again or more.
+That is a correlation, since the jobs that write also take cores. In seed 3 the slowest seconds were the host's. Nothing here
+explains why the file's seed had 60 seconds over 2 ms, and one of 15 ms. The load tool's lateness was 0.06 ms at the p99.
+
+## The floor, and how it was counted
+
+The soak offers its load on a schedule, so it always lasts 300 s, and its cost is counted in cores. There is one server, so
+there is no tail of slow machines. The floor is an estimate, made for `4db144c2` on an Ice Lake Xeon and not repeated for
+this processor. It assumes four pages in a `send`, three batched loads from memory and one copy for a hit, and one copy
+in each stage of the WAL.
+
+| Work | Least cost | Rate, a second | Cores |
+|---|---|--:|--:|
+| A read's sockets | 2.7 µs to send, 0.5 to receive | 300,000 | 0.96 |
+| Finding and copying its page | 1.2 µs of loads, 0.5 to copy, 0.6 for the frame and admission | 300,000 | 0.69 |
+| A miss | 5 µs in the program, 12 in the kernel | 26,000 | 0.44 |
+| An append | 2 µs | 30,000 | 0.06 |
+| A megabyte of WAL | 2,000 µs: sockets 300, parsing 200, packing 150, memtable 450, flush 300, tails 150, compaction 150, upload 200, disk 100 | 500 | 1.00 |
+| **All** | | | **3.2** |
+
+## What the disk gives
+
+`fio` made direct reads of 4,608 bytes through io_uring, at Poisson times, over a file of 16 GB. Paced threads overwrote that
+file in pieces of 256 KiB. The device is virtio with one queue, under ext4 mounted with `discard`. Each cell is one run of 5 s,
+and gives the p50 and the p99 in µs. At most 0.01 cores were withheld.
+
+| Reads a second | No writes | 100 MB/s | 200 MB/s | 400 MB/s |
+|--:|--:|--:|--:|--:|
+| 10,000 | 116; 325 | 125; 329 | 117; 309 | 130; 370 |
+| 20,000 | 146; 378 | 138; 366 | 123; 342 | 148; 444 |
+| 30,000 | 146; 415 | 152; 432 | 168; 522 | 199; 602 |
+| 45,000 | 207; 684 | 214; 757 | 230; 733 | 234; 749 |
+
+- **The ceiling is 78,000 reads a second,** with no writes.
+- **Short runs flatter it.** Over 90 s of 45,000 reads beside 400 MB/s, the p99 was 11 to 15 ms in four stretches of 10 s in a
+  row. It then recovered under the same load, so the first guess, a token bucket, was wrong. Shorter episodes of 3 to 9 ms came
+  at 20,000 beside 400 MB/s and at 30,000 beside 200 MB/s, the latter with 0.15 cores withheld. Their cause is not known.
+- **Removing files hurts.** At 30,000 beside 200 MB/s, it raised the p99 from 0.5 ms to 1.4 and 2.1 ms.
+- Appending was as good as overwriting, and `mq-deadline` as good as no scheduler. Pieces of 64 KiB added 30 µs to the median.
+
+## How the limit moved
+
+Each row is one run of the soak, shortened, on the same kind of machine.
+
+| Build | Seconds | Failed reads | p99, ms | Cores | Withheld | What limited it |
+|---|--:|--:|--:|--:|--:|---|
+| `7df73c89` | 100 | 430,000 | Failed | 13.0 | 0.11 | The disk, beside 382 MB/s of writes and 102 discards a second |
+| The first build with [write-around](write-around.md) | 120 | 6,500,000 | Failed | 12.9 | 0.44 | Image jobs fell behind, tails grew, and the disk's reads reached 66,000 a second. |
+| The same | 120 | 0 | 1.46 | 12.4 | 0.23 | They reached 53,000. |
+| `2bf8aed5` | 150 | 3,300,000 | Failed | 12.0 | 1.67 | They reached 60,000. |
+| The same | 150 | 0 | 1.56 | 11.4 | 0.09 | They reached 56,000. |
+| The same, with half the share for tails | 150 | 7,100,000 | Failed | 11.3 | 3.76 | They reached 57,000. |
+| The same | 150 | 0 | 4.14 | 11.1 | 0.04 | They reached 65,000. |
+
+With `76ec0f7b` the image jobs keep up. The disk's reads reach 37,000 to 39,000 a second at the end of the whole soak, and in
+two runs of three they were still rising by up to 1,300 in each 30 s. Nothing longer has run.
+
+## What stands in the way
+
+- **The read threads** take 4.8 to 5.6 cores against a floor of 1.7 for hits. Their sockets alone take 2.0.
+- **The WAL** takes over four cores in ingest, flushes and compaction, against a floor of 1.1.
+- **A busy host.** Every run of an earlier build from which it withheld 0.4 cores or more failed reads. `d55384f6` has not met one.
+- **`real-steady`** failed 1.1 of 13.5 million reads with its peak cut to 40 s, on a build between `f6965600` and `56ecb50b` with 0.05
+  cores withheld. Ingest fell 14 s behind while the disk was fast. The load tool was itself 76 ms late at the p99.
