@@ -65,7 +65,19 @@ These designs were weighed by reading, and not built.
 
 The last is the safest, since each of the others fails on today's SQLite. Its reads stay within the size that
 `sqlite3_msize` gives, and it fails closed if the probe is not found.
-[One case](bugs/sqlite-overwrites-an-authorizers-context.md#what-remains) deceives it.
+
+## The third word
+
+Two bugs came from guessing whether SQLite is preparing a statement. A [suspended authorizer](bugs/sqlite-overwrites-an-authorizers-context.md)
+passed for a vacant place, and the lock of [a failed prepare](bugs/sqlite-denied-a-new-table.md#within-a-function) passed for
+that of a statement that begins. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Look for the half-built statement among the connection's statements | An `INSERT` or a `DELETE` looks its table up before SQLite makes that statement. |
+| `EXPLAIN` each running statement, to see whether it needs this database | It repeats the effects of pragmas, and a failing `EXPLAIN` asks for the lock again. |
+| Always grant a failed lock on a decoy | `PRAGMA user_version` checks no cookie, and would read the decoy. |
+| **Read the connection's pointer to its parser** | Since 3.38 it is set for the whole of a prepare. One probe finds it, as the word that points into the probe's own stack. If none is found, a prepare is assumed. |
 
 ## The cost
 

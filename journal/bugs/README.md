@@ -358,7 +358,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A commit was listed with a later append's time](a-commit-had-a-later-appends-time.md)
 - [A committed table stayed "no such table"](sqlite-failed-prepare-kept-a-snapshot.md)
 - [A connection showed a wrong schema version after an outage](sqlite-showed-a-shifted-schema-version.md)
-- [SQLite said "no such table" of a table that existed](sqlite-denied-a-new-table.md) (partly open)
+- [SQLite said "no such table" of a table that existed](sqlite-denied-a-new-table.md)
 - [A controller without records said that no tenant could be undeleted](a-controller-without-records-denied-deleted-tenants.md)
 - [A converted tenant hid the loss of its indexes](a-converted-tenant-hid-its-lost-indexes.md)
 - [A creation behind a deletion was a conflict](a-creation-behind-a-deletion-conflicted.md)
@@ -531,7 +531,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The backup of a branch overwrote its parent's copy](a-branch-overwrote-its-parents-backup.md)
 - [The controller ignored the cluster that a deletion named](the-controller-ignored-the-named-cluster.md)
 - [The extension logged through a SQLite that had been unloaded](sqlite-logged-through-an-unloaded-library.md)
-- [The extension overwrites an authorizer's context](sqlite-overwrites-an-authorizers-context.md) (partly open)
+- [The extension overwrites an authorizer's context](sqlite-overwrites-an-authorizers-context.md)
 - [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md) (the rest needs an old program)
 - [The library showed a replica the WAL that a replaced owner took](the-library-showed-a-replaced-owners-wal.md)
 - [The list of branches omitted those of a silent server](the-list-of-branches-omitted-a-silent-server.md)

@@ -42,7 +42,10 @@ in `crates/tidewell/tests/sqlite/expiry.rs`.
 The schema is parsed twice, and the error log gets a "no such table" for the extension's own statement. SQLite's pager is entered
 again from within its call for a lock. By its source it has changed nothing by then, but its manual does not promise that.
 
-## What remains
+## Within a function
 
-A function or a virtual table can prepare a statement while its caller runs. If that prepare fails and the tenant's lock fails
-too, SQLite still gives the prepare's own message, as it does for a plain file that is locked.
+A function can prepare a statement while its caller runs. That caller has no row yet, so the extension took the lock for
+the caller's own, refused it with its true code, and SQLite said "no such table". The extension now
+[asks whether SQLite is preparing](../sqlite-authorizer.md#the-third-word), and no longer guesses from the running statements.
+The test is `nor_does_it_deny_the_table_to_a_statement_that_a_function_prepares`. A statement that runs within a prepare, as in a
+virtual table's constructor, now also fails as "out of memory" if its lock fails.

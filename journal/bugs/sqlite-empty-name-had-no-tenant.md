@@ -60,3 +60,15 @@ that has changed. While the extension's authorizer is in force, the hook returns
 A program that has replaced both hooks has no check, until it attaches a real tenant to a plain database. Nor has a connection
 that is older than the extension, other than the one that loads it. SQLite
 calls no code of the extension for that `ATTACH`, nor for a commit that fits its cache. So nothing can refuse them.
+
+By the source of `attachFunc`, `sqlite3PagerOpen` and `vdbeCommit`, every callback on that path is a single place that the program
+can take. These designs were weighed by reading, and only the last was built.
+
+| Design | Verdict |
+|---|---|
+| Set `SQLITE_LIMIT_ATTACHED` to 0, and have the hooks raise it | Such a program could then neither attach nor `VACUUM` a plain file. And nothing lowers the limit again before the program takes the hooks. |
+| A size of the VFS's files that fails every allocation, until `xFullPathname` corrects it | That size is shared by all threads, and SQLite reads it three times for one allocation. |
+| Replace the collation `BINARY`, which every `CREATE` calls | It would slow all comparisons of text, and change query plans. |
+| **Accept `file:/NAME`** | With the slash, an empty name is neither temporary nor in memory, so SQLite calls the VFS. It helps only programs that write it. |
+
+The test is `a_name_after_a_slash_is_a_tenants_or_is_refused_without_any_hook`.

@@ -24,13 +24,13 @@ Before, it would have lost the program's authorizer in silence. No known SQLite 
 
 `an_authorizer_that_sqlite_has_suspended_keeps_its_context`, in `crates/tidewell/tests/sqlite/hosts.rs`.
 
+## A context that is null
+
+A suspended authorizer whose context is null leaves the same two words as none at all. But a view is resolved only
+while a statement is prepared. So the extension now fills no such place [during a prepare](../sqlite-authorizer.md#the-third-word).
+The test is `so_does_one_whose_context_is_null`.
+
 ## What it cost
 
 A program that has cleared its authorizer with a context other than null no longer gets the extension's.
-
-## What remains
-
-A suspended authorizer whose context is null leaves the same two words as none at all. It stays in force, but gets
-the connection as its context. `so_does_one_whose_context_is_null` is expected to fail. The extension's authorizer
-cannot do without a context, since nothing else tells it the connection. To set the context only at the first
-`ATTACH` would [expire statements](sqlite-attach-expired-statements.md) in plain use.
+A connection that loads the extension during a prepare gets its authorizer only when it attaches a tenant.

@@ -70,9 +70,7 @@ async fn an_authorizer_that_sqlite_has_suspended_keeps_its_context() {
     assert_suspended_authorizer_keeps(Some("context")).await;
 }
 
-/// An open bug: see `journal/bugs/sqlite-overwrites-an-authorizers-context.md`.
 #[tokio::test]
-#[should_panic(expected = "another context")]
 async fn so_does_one_whose_context_is_null() {
     assert_suspended_authorizer_keeps(None).await;
 }

@@ -161,6 +161,24 @@ for authorizer in lambda *_: sqlite3.SQLITE_OK, None:
 }
 
 #[tokio::test]
+async fn a_name_after_a_slash_is_a_tenants_or_is_refused_without_any_hook() {
+    const PROGRAM: &str = r#"
+db = connect(":memory:")
+db.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+db.set_trace_callback(lambda _: None)
+for name in "", ":memory:", "shop":
+    try:
+        db.execute("ATTACH ? AS a", [f"file:/{name}?vfs=tidewell"])
+        db.execute("CREATE TABLE a.t AS SELECT 'kept'")
+    except sqlite3.OperationalError as error:
+        print(str(error).split(":")[0])
+print(*connect("file:shop?vfs=tidewell").execute("SELECT * FROM t").fetchone())
+"#;
+    let said = python::run(&Rig::for_sqlite(1).await, PROGRAM).await;
+    assert_eq!(said, "unable to open database\nunable to open database\nkept");
+}
+
+#[tokio::test]
 async fn a_trace_hook_from_before_the_loading_stays() {
     let mut shell = Shell::start("");
     shell.ok(&format!(".trace stdout\n.load {}", extension().display())).await;

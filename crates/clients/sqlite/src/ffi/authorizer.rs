@@ -6,7 +6,8 @@
 //! calls the program's first and allows nothing that it forbids.
 //!
 //! No documented call gives a connection's authorizer, so this module uses two words of the opaque
-//! connection. `journal/sqlite-authorizer.md` weighs the alternatives.
+//! connection. It reads a third, which tells whether SQLite is preparing a statement.
+//! `journal/sqlite-authorizer.md` weighs the alternatives.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem;
@@ -33,6 +34,8 @@ struct Routines {
     chained: Authorizer,
     /// What [`find_places`] has found.
     places: OnceLock<Option<Places>>,
+    /// What [`Place::find_parser`] has found.
+    parser: OnceLock<usize>,
 }
 
 impl Routines {
@@ -57,8 +60,9 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) {
     // SAFETY: that table has these fields.
     if let Some((set, allocated_bytes)) = unsafe { (*api).set_authorizer.zip((*api).msize) } {
         let (alone, chained) = (instance!(authorize, library), instance!(authorize_both, library));
-        let places = OnceLock::new();
-        ROUTINES.get_or_set(library, Routines { set, allocated_bytes, alone, chained, places });
+        let (places, parser) = Default::default();
+        let routines = Routines { set, allocated_bytes, alone, chained, places, parser };
+        ROUTINES.get_or_set(library, routines);
     }
 }
 
@@ -97,16 +101,63 @@ impl Place {
         }
     }
 
-    unsafe fn fill_if_vacant(self, routines: &Routines, handle: *mut sqlite3) {
+    unsafe fn fill_if_vacant(self, routines: &Routines, connection: &Schema) {
         // SAFETY: as for `get`.
         unsafe {
             // SQLite suspends an authorizer by clearing the first word alone, as when it resolves a view.
+            let handle = connection.handle().cast();
             if let (None, context) = self.get()
-                && (context.is_null() || context == handle.cast())
+                && (context == handle || context.is_null() && !may_be_preparing(connection))
             {
-                self.set(routines.alone, handle.cast());
+                self.set(routines.alone, handle);
             }
         }
+    }
+
+    /// Which word of a connection points to the parser that is at work. SQLite keeps a parser on the
+    /// stack, so during a prepare of ours that word points between this function's frame and its
+    /// authorizer's. `None` if SQLite calls no authorizer at present, as while it reads a schema.
+    unsafe fn find_parser(self, routines: &Routines, connection: &Schema) -> Option<usize> {
+        struct Probe<'a> {
+            routines: &'a Routines,
+            handle: *mut sqlite3,
+            before: Vec<*mut c_void>,
+            found: Option<usize>,
+        }
+        unsafe extern "C" fn look(
+            outer: *mut c_void,
+            _: c_int,
+            _: Text,
+            _: Text,
+            _: Text,
+            _: Text,
+        ) -> c_int {
+            // SAFETY: the context is the probe below.
+            unsafe {
+                let probe = &mut *outer.cast::<Probe>();
+                let now = words(probe.routines, probe.handle);
+                let frames = ptr::from_ref(&now).addr()..outer.addr();
+                let is_new =
+                    |(now, old): (&*mut c_void, _)| now != old && frames.contains(&now.addr());
+                probe.found = now.iter().zip(&probe.before).position(is_new);
+            }
+            SQLITE_OK
+        }
+        if let Some(&at) = routines.parser.get() {
+            return Some(at);
+        }
+        // SAFETY: as for `get`. The probe outlives its time as the context.
+        let found = unsafe {
+            let (handle, (authorizer, context)) = (connection.handle(), self.get());
+            let mut probe =
+                Probe { routines, handle, before: words(routines, handle), found: None };
+            self.set(look, (&raw mut probe).cast());
+            _ = connection.prepare_only(c"SELECT 1");
+            self.authorizer.write_volatile(authorizer);
+            self.context.write_volatile(context);
+            probe.found?
+        };
+        Some(*routines.parser.get_or_init(|| found))
     }
 }
 
@@ -129,11 +180,21 @@ pub unsafe fn install(library: Library, handle: *mut sqlite3) {
     // SAFETY: as above.
     unsafe {
         if let Some((routines, place)) = Place::of(library, handle)
-            && Schema::new(library, handle, null_mut())
-                .is_some_and(|it| it.tenants().all(|tenant| tenant.is_main()))
+            && let Some(connection) = Schema::new(library, handle, null_mut())
+            && connection.tenants().all(|tenant| tenant.is_main())
         {
-            place.fill_if_vacant(routines, handle);
+            place.fill_if_vacant(routines, &connection);
         }
+    }
+}
+
+/// Whether SQLite is preparing a statement of this connection, as is assumed if that cannot be told.
+pub fn may_be_preparing(connection: &Schema) -> bool {
+    // SAFETY: a `Schema` is of the connection that is calling.
+    unsafe {
+        let parser = Place::of(connection.library(), connection.handle())
+            .and_then(|(routines, place)| place.find_parser(routines, connection));
+        parser.is_none_or(|at| !word(connection.handle(), at).is_null())
     }
 }
 
@@ -177,7 +238,7 @@ pub unsafe fn restore(schema: &Schema, kept: &mut *mut Chained) -> bool {
                 *kept = Box::into_raw(Box::new(Chained { handle, place, authorizer, context }));
                 place.set(routines.chained, kept.cast());
             }
-            (None, _) => place.fill_if_vacant(routines, handle),
+            (None, _) => place.fill_if_vacant(routines, schema),
         }
         false
     }

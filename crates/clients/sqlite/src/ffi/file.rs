@@ -386,7 +386,7 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
             });
         // In exclusive mode, this would be SQLite's last request for a lock.
         if let (Err(code), SQLITE_LOCK_SHARED) = (keep_normal_mode(file), level) {
-            return code;
+            return schema(file).map_or(code, |it| schema_check::code_of_refusal(&it, code));
         }
         // A query's open cursor may be the beginning of a transaction that writes.
         let will_write = level == SQLITE_LOCK_SHARED

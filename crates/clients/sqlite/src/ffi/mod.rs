@@ -224,6 +224,8 @@ unsafe extern "C" fn access(
 
 /// Gives no name twice. SQLite's shared cache takes databases of one full name for one file, although
 /// they may differ in their position, their cluster or their token.
+///
+/// A name may begin with a slash. SQLite then calls the VFS even if the rest is empty or `:memory:`.
 unsafe extern "C" fn full_pathname(
     _: *mut sqlite3_vfs,
     name: *const c_char,
@@ -234,7 +236,8 @@ unsafe extern "C" fn full_pathname(
     let suffix = format!("{SERIAL_MARK}{}\0", SERIAL.fetch_add(1, Ordering::Relaxed));
     // SAFETY: `name` is a C string, and `out` is another buffer, of `room` bytes.
     unsafe {
-        let full = [CStr::from_ptr(name).to_bytes(), suffix.as_bytes()].concat();
+        let name = CStr::from_ptr(name).to_bytes();
+        let full = [name.strip_prefix(b"/").unwrap_or(name), suffix.as_bytes()].concat();
         if full.len() > room as usize {
             return SQLITE_CANTOPEN;
         }

@@ -37,7 +37,6 @@ struct Routines {
     sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> Text,
     next_stmt: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
     stmt_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
-    data_count: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
@@ -74,7 +73,6 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
             sql: (*api).sql?,
             next_stmt: (*api).next_stmt?,
             stmt_busy: (*api).stmt_busy?,
-            data_count: (*api).data_count?,
             stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
             db_readonly: (*api).db_readonly?,
@@ -202,12 +200,6 @@ impl Schema {
             let text = if text.is_null() { c"" } else { CStr::from_ptr(text) };
             (text.to_bytes(), (self.routines.stmt_readonly)(statement) != 0)
         }
-    }
-
-    /// Whether a running statement has no row. One that has a row has taken all of its locks.
-    pub fn is_beginning_a_statement(&self) -> bool {
-        // SAFETY: see `new`.
-        self.running_statements().any(|it| unsafe { (self.routines.data_count)(it) } == 0)
     }
 
     pub fn running_statements(&self) -> impl Iterator<Item = *mut sqlite3_stmt> {

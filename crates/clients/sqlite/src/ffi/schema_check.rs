@@ -9,7 +9,9 @@ use std::ffi::{CStr, c_int};
 
 use libsqlite3_sys::*;
 
+use super::authorizer;
 use super::schema::Schema;
+use crate::database::Intent;
 use crate::layout::{shift_schema_cookie, write_decoy_header};
 use crate::pen::random;
 
@@ -77,9 +79,11 @@ pub fn decoy_for(schema: &Schema, code: c_int) -> Option<Disguise> {
 }
 
 /// The code of a failed lock that gets no decoy. A lack of memory is the only failure that SQLite
-/// reports in place of a failed prepare's own message.
+/// reports in place of a failed prepare's own message. A statement that is sure to write asks for its
+/// lock before it calls any function, so such a lock is never a prepare's.
 pub fn code_of_refusal(schema: &Schema, code: c_int) -> c_int {
-    let is_for_a_prepare = !schema.is_beginning_a_statement()
+    let is_for_a_prepare = authorizer::may_be_preparing(schema)
+        && schema.intent() != Intent::Write
         && schema.holds_a_schema()
         && schema.is_reading_a_schema() == Ok(false);
     if is_for_a_prepare { SQLITE_IOERR_NOMEM } else { code }
