@@ -47,9 +47,9 @@ every 0.2 s, and none in a move that is over by then.
 
 The first version also let a target that had opened by itself take WAL as usual. A test cut both servers off
 from a living leader, and the target's append was lost in the failover that followed. A failover may lose
-undurable WAL, but this one is certain to come. So such a target writes appends through until it hears a leader.
-That is not enough if the first leader that it hears has already failed it over. It then acknowledges WAL that the failover discards, which an
-independent check saw in 21 tries of 21. That WAL is not durable, and its writer sends it again.
+undurable WAL, but this one is certain to come. So such a target writes appends through until a leader lists it.
+At first it did so only until it heard any leader, and so acknowledged WAL for a leader that had already failed it over. An
+independent check saw that in 21 tries of 21. It broke no promise, since the WAL was not durable, but the better condition is as short.
 
 ## The figures
 

@@ -82,18 +82,18 @@ impl Host {
     /// Opens an attachment whose attach has replaced an index that names it, once the old owner can
     /// no longer answer (S6). It has no lease yet (S4).
     ///
-    /// A leader that lives, and has lost touch with it, is about to fail it over. So until one is heard,
-    /// it keeps no WAL that is not durable.
+    /// A leader that lives, and has lost touch with it, is about to fail it over. So until a leader
+    /// lists it, it keeps no WAL that is not durable.
     pub(super) async fn open_as_successor(&self, slot: &Slot) {
         sleep(SERVING_LEASE_WAIT).await;
         let Some(tenant) = slot.tenant().cloned() else { return };
-        let (durable_only, renewals) = (Arc::new(DurableOnly), self.shared_lease.clone());
+        let durable_only = Arc::new(DurableOnly);
         *tenant.0.writer.appending.lock().await = Arc::downgrade(&durable_only);
         slot.lease.open();
         drop(tenant.0.clone().spawn(|_| async move {
             // Writers may have sent some early.
             _ = tenant.flush(None, SERVING_LEASE).await;
-            renewals.running().await;
+            tenant.0.writer.lease.listed().await;
             drop(durable_only);
             Ok(())
         }));

@@ -212,9 +212,18 @@ impl Lease {
 
     /// Resolves once the attachment has opened.
     pub async fn opened(&self) {
+        self.has(OPENED).await;
+    }
+
+    /// Resolves once a leader lists the attachment.
+    pub async fn listed(&self) {
+        self.has(LISTED).await;
+    }
+
+    async fn has(&self, flag: u8) {
         loop {
             let changed = self.changed.notified();
-            if self.has_opened() {
+            if self.flags.load(SeqCst) & flag != 0 {
                 return;
             }
             changed.await;

@@ -236,6 +236,11 @@ fn a_move_that_loses_its_leader_is_finished_by_the_target() {
             ask(&owner.tenant).await.unwrap();
             owner.touch(0..4).await;
             assert_eq!(owner.tenant.progress().durable, owner.end());
+            // This leader has failed it over.
+            target.list("a", None);
+            sleep(SECOND / 10).await;
+            owner.touch(0..4).await;
+            assert_eq!(owner.tenant.progress().durable, owner.end());
             target.list("a", Some(2));
             sleep(SECOND / 10).await;
             owner.touch(0..4).await;
