@@ -57,6 +57,13 @@ without an id then read the backup's tenant. Nothing in the backup tells them fr
 A gap begins with the last run that copied the tenant, which is not the last run if that one failed for it.
 One gap that grows would refuse all tokens from between two adoptions, so an index has four, and joins the oldest.
 
+A restore of another cluster's backup has the same doubt, also over a live tenant, such as one that a client created
+first. A gap up to the restore would refuse a staging tenant's own tokens at each refresh. So the index records when
+its tenant got the name, and the gap ends there.
+
+A tenant that is merely created in a new cluster takes every token without an id for its name. Refusing those from before
+`tidewell init` would break the manual's own order of setup, and would not separate two live clusters. Separate keys do.
+
 ## Limits
 
 - A derived id changes from one attachment to the next once a name has had 32, and at an earlier

@@ -118,10 +118,8 @@ impl Attached {
         named_until_unix_ms: Option<u64>,
     ) -> Result<Header, Error> {
         let mut next = self.changed(IndexState::Live, source);
-        // A cluster that has never had the name cannot know who has had it elsewhere since the backup.
-        if self.header().state == IndexState::Tombstone && self.header().incarnation.0 == 0 {
-            let gap = named_until_unix_ms.map(|from| [from, self.now_ms()]);
-            next.succession.gaps = next.succession.gaps.with(gap);
+        if let Some(until) = named_until_unix_ms.filter(|_| self.header().would_import(source)) {
+            next.succession = next.succession.importing(source.succession, until, self.now_ms());
         }
         self.retire_in(&mut next, RetiredFor::Restore, grace)?;
         if self.header().state != IndexState::Live {

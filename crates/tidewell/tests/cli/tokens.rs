@@ -174,6 +174,32 @@ async fn a_tenant_that_is_restored_into_a_new_cluster_refuses_a_later_tenants_to
 }
 
 #[tokio::test]
+async fn a_backup_that_is_restored_over_a_new_clusters_tenant_refuses_other_tenants_tokens() {
+    let estate = Estate::new().await;
+    let (former, new) = tokio::join!(estate.start("former"), estate.start("new"));
+    former.create("shop", "earlier").await;
+    let mut others = Vec::from(former.issue("shop").await);
+    former.run("tenant delete shop").await;
+    former.create("shop", "saved").await;
+    let [_, without_id] = former.issue("shop").await;
+    former.back_up("backup").await;
+    former.run("tenant delete shop").await;
+    former.create("shop", "later").await;
+    others.extend(former.issue("shop").await);
+    new.create("shop", "new").await;
+    let own = new.issue("shop").await;
+    for _ in 0..2 {
+        new.restore("shop", "backup").await;
+        for token in own.iter().chain([&without_id]) {
+            new.assert_reads(token, "shop", "saved").await;
+        }
+        for token in &others {
+            new.assert_refuses(token, "shop").await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_imported_tenant_keeps_its_tokens_when_it_is_restored_again() {
     let estate = Estate::new().await;
     let (ours, theirs) = tokio::join!(estate.start("ours"), estate.start("theirs"));

@@ -41,6 +41,7 @@ const HAS_ORIGIN: u64 = 128;
 const HAS_ID: u64 = 256;
 const HAS_GAPS: u64 = 512;
 const HAS_SUCCESSOR: u64 = 1024;
+const HAS_NAMED: u64 = 2048;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -140,7 +141,8 @@ pub(crate) fn decode_chunk(body: &[u8]) -> Result<(Vec<Stratum>, u32), Malformed
 }
 
 fn put_header(out: &mut Vec<u8>, header: &Header) {
-    let Succession { id, tokens_from_unix_ms, deleted_unix_ms, gaps } = header.succession;
+    let Succession { id, tokens_from_unix_ms, named_unix_ms, deleted_unix_ms, gaps } =
+        header.succession;
     let has_succession = (tokens_from_unix_ms, deleted_unix_ms) != (0, 0);
     let flags = [
         (IS_RELEASED, header.is_released),
@@ -153,6 +155,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (HAS_ID, true),
         (HAS_GAPS, !gaps.is_empty()),
         (HAS_SUCCESSOR, header.successor.is_some()),
+        (HAS_NAMED, named_unix_ms != 0),
     ];
     put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -200,11 +203,14 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         gaps.iter().for_each(|gap| put_numbers(out, gap));
     }
     out.extend(header.successor.iter().flat_map(|server| server.0.to_le_bytes()));
+    if named_unix_ms != 0 {
+        put_varint(out, named_unix_ms);
+    }
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.varint()?;
-    if flags >= 2 * HAS_SUCCESSOR {
+    if flags >= 2 * HAS_NAMED {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
@@ -270,6 +276,9 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     }
     header.successor =
         (flags & HAS_SUCCESSOR != 0).then(|| fields.u32().map(ServerId)).transpose()?;
+    if flags & HAS_NAMED != 0 {
+        header.succession.named_unix_ms = fields.varint()?;
+    }
     Ok(header)
 }
 

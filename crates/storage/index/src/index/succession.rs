@@ -7,13 +7,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::header::Header;
 
-/// Which tenant a name has. Both times are 0 if it has had only one tenant and no deletion.
+/// Which tenant a name has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Succession {
     /// The tenant's id. A tombstone keeps the last tenant's, or has 0.
     pub id: TenantId,
     /// Tokens that were issued before this are for earlier tenants. A tombstone keeps the last tenant's.
     pub tokens_from_unix_ms: u64,
+    /// When the tenant got the name, or 0 if an earlier version gave it.
+    pub named_unix_ms: u64,
     /// When the last tenant was deleted, or 0 while the name has a tenant.
     pub deleted_unix_ms: u64,
     /// Tokens that were issued within these may be for a tenant that only a former cluster knew.
@@ -62,13 +64,53 @@ impl Succession {
                 let tokens_from_unix_ms =
                     known.tokens_from_unix_ms.max(deleted_unix_ms).min(now_ms);
                 let gaps = if is_restored { known.gaps } else { HistoryGaps::default() };
-                Succession { id, tokens_from_unix_ms, deleted_unix_ms: 0, gaps }
+                Succession {
+                    id,
+                    tokens_from_unix_ms,
+                    named_unix_ms: now_ms,
+                    deleted_unix_ms: 0,
+                    gaps,
+                }
             }
+        }
+    }
+
+    /// This, for a tenant that takes the pages of `source`. Those come from the backup of another
+    /// cluster, where they are known to have had the name until `named_until_ms`.
+    ///
+    /// A token from before this tenant got the name may be for any tenant that had it over there, so
+    /// it stays valid only if it is sure to be for `source`.
+    pub(crate) fn importing(
+        self,
+        source: Succession,
+        named_until_ms: u64,
+        now_ms: u64,
+    ) -> Succession {
+        let named_unix_ms = if self.named_unix_ms == 0 { now_ms } else { self.named_unix_ms };
+        let gaps = source.gaps.iter().chain([[named_until_ms, named_unix_ms]]);
+        let from_unix_ms = source.tokens_from_unix_ms.min(named_unix_ms);
+        Succession {
+            tokens_from_unix_ms: self.tokens_from_unix_ms.max(from_unix_ms),
+            named_unix_ms,
+            gaps: self.gaps.with(gaps.map(|[from, until]| [from, until.min(named_unix_ms)])),
+            ..self
         }
     }
 }
 
 impl Header {
+    /// Whether a restore of `source` over this index brings in a tenant of whose name this cluster
+    /// does not know the history. After a deletion, all earlier tokens are refused anyway.
+    pub(crate) fn would_import(&self, source: &Header) -> bool {
+        match self.state {
+            IndexState::Live => {
+                self.succession.id != source.succession.id
+                    && !self.ancestry.contains(&source.attachment())
+            }
+            state => state == IndexState::Tombstone && self.incarnation.0 == 0,
+        }
+    }
+
     /// Which tokens are for its tenant.
     pub fn token_rule(&self) -> TokenRule {
         let Succession { id, tokens_from_unix_ms: from_unix_ms, gaps, .. } = self.succession;
@@ -100,6 +142,7 @@ impl Header {
         }
         Succession {
             id: theirs.id,
+            named_unix_ms: theirs.named_unix_ms,
             tokens_from_unix_ms: own.tokens_from_unix_ms.max(theirs.tokens_from_unix_ms),
             deleted_unix_ms: own.deleted_unix_ms.max(theirs.deleted_unix_ms),
             gaps: own.gaps.with(theirs.gaps.iter()),
