@@ -29,4 +29,4 @@ writer fails if that flush is a `conflict`, and resends them if the server loses
 
 A writer that meets a rival's longer WAL stops one round trip later. It still says `conflict` if it
 hears nothing until both the owner has changed and 32 more appends are durable, because no server
-remembers its mark then.
+remembers its mark then. The error and the manual now say that its entries may have been saved.

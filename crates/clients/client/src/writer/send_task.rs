@@ -18,7 +18,7 @@ use tidewell_protocol::wire::{Marks, Operation, Response};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark};
 use tokio::time::Instant;
 
-use super::resend_buffer::{Appends, NextAction, second_writer};
+use super::resend_buffer::{Appends, NextAction};
 use super::sent_appends::{Outcome, has_changed_nothing};
 use super::state::{Role, WriterState};
 use crate::connection::transfer_time;
@@ -233,7 +233,11 @@ impl SendTask {
                 self.state.observe(Marks { durable: through, ..marks }).map(drop)
             }
             Err(Setback::Refused(_, Some(marks))) if overtaken_in == Some(marks.generation) => {
-                self.state.observe(marks).and(Err(second_writer(marks.ingested)))
+                self.state.observe(marks).and(Err(Error::conflict(format!(
+                    "a second writer has taken the log to {}; this writer's entries through \
+                     {through} were either lost, or saved too long ago for the server to tell",
+                    marks.ingested
+                ))))
             }
             _ => Ok(()),
         }

@@ -76,10 +76,8 @@ async fn a_resend_keeps_the_ends_of_the_last_32_appends_and_takes_one_round_trip
     }
 }
 
-/// An open bug: see `journal/bugs/a-shared-flush-was-a-conflict.md`.
 #[tokio::test]
-#[should_panic(expected = "Conflict")]
-async fn a_continued_log_counts_although_the_new_owner_has_forgotten_its_mark() {
+async fn a_writer_whose_mark_the_new_owner_has_forgotten_is_told_that_its_log_may_be_saved() {
     let mut scene = Scene::new().await;
     let writer = open(&mut scene).await;
     let longer = marks(2, mark(40), mark(40));
@@ -88,5 +86,7 @@ async fn a_continued_log_counts_although_the_new_owner_has_forgotten_its_mark() 
         scene.server.next_work(longer).await.flushes(1).conflict(longer);
         std::future::pending().await
     };
-    tokio::select! { it = soon(writer.wait_durable(Lsn(1))) => it, it = script => it }.unwrap();
+    let waited = tokio::select! { it = soon(writer.wait_durable(Lsn(1))) => it, it = script => it };
+    let error = waited.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains("or saved"), "{error}");
 }
