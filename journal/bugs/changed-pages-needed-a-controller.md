@@ -26,4 +26,4 @@ The test of both is `undurable_wal_is_reported_while_the_controller_is_frozen`.
 ## The cost
 
 While a client reached no controller, changed pages could show the WAL of a replaced owner whose clocks
-all stopped. [The owner's lease](the-library-showed-a-replaced-owners-wal.md#without-controllers) has since replaced the skipped check.
+all stopped. [A head check](the-library-showed-a-replaced-owners-wal.md#without-controllers) has since replaced the skipped check.

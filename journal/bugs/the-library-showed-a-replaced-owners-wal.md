@@ -35,14 +35,27 @@ the WAL of [a server whose clocks all stopped](a-machine-whose-clocks-all-stop-a
 | Wait until the WAL is durable | A reader may not flush, and an owner does so by itself only within 60 s. |
 | Report only durable WAL | The marks would be up to 60 s old, and would go back when the controllers fail. |
 | Doubt a server only after a long silence | A client that connects after the suspension has heard no silence. |
-| Have the server check the store for each such call | It would be the fastest, but needs a new request in the protocol. |
-| Have the server wait out a lease, and ask it again | Chosen. |
+| Have the server check the store for each such call | Chosen in the end. It needs a new request in the protocol. |
+| Have the server wait out a lease, and ask it again | Chosen at first, and last in `0c3e2f98`. It took 0.85 s, and passed any replaced owner whose lease was renewed or extended. |
 
-The library sends a watch that waits for 0.85 s. The server times that wait, so its lease runs out even
-if its clocks had stopped. A second request then needs a new lease, which a replaced owner cannot get.
-The watch ends at once if the WAL becomes durable, as a SQLite commit soon does.
+The request *check owner* has the server make a head check, which rests on no clock.
 
-The cost is up to 0.85 s for each new position of another client, and only while no controller confirms
-the route. A call with a shorter deadline is `unavailable`, but the check goes on, and the next call for
-that position does not wait. It cannot help if a controller renews the replaced owner's lease, which
-assumption G allows in two cases. The test is `without_a_controller_undurable_wal_is_shown_only_if`.
+## A leader without records
+
+A new leader takes a running lease for proof that an owner is current (rule S2). If the owner's clocks had stopped
+and the records are lost, that leader confirms a replaced owner's route. So the library also sends *check owner*
+after a confirmed route. A leader knows of every successor in its own term, so the owner needs only one head check or two
+commits after each registration, and otherwise answers from memory.
+
+| Option | Verdict |
+|---|---|
+| A head check for every new position | It would add a LIST to each step of a replica, and hide all undurable WAL in an outage of the store. |
+| Every attachment checks its head at each registration | Each change of leader would cost a LIST for every idle tenant. |
+| One check for each registration, when a client asks | Chosen. It adds one round trip to the lookup. |
+
+If the leader changes during an outage of the store, other clients' undurable WAL stays hidden until the outage ends.
+
+A lone controller that has been replaced while it runs still confirms its own owners. Only the first option would help its
+clients, and [no rule](two-lone-controllers-both-lead.md) can tell that case from an outage. Assumption G excludes it, and now says so.
+
+The tests are `undurable_wal_is_shown_only_if_its_owner_passes_a_head_check` and `an_owner_whose_lease_a_new_leader_renews`.

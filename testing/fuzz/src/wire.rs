@@ -156,6 +156,7 @@ pub fn requests(tenant: &str) -> Vec<Request> {
         Operation::Read { lsn: Lsn(10), pages: vec![PageNo(0), PageNo(1)] },
         Operation::Flush { through: scan_log(Mark::default(), &entry(10), |_| Ok(())).unwrap() },
         Operation::Watch { durable_above: Lsn(5) },
+        Operation::CheckOwner { is_route_confirmed: false },
         Operation::ChangedPages(LogStretch {
             after: Lsn(0),
             after_generation: None,

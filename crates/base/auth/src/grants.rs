@@ -220,7 +220,10 @@ impl Grants {
     #[inline]
     pub fn check(&self, tenant: &TenantName, operation: &Operation) -> Result<Grant, Error> {
         let is_write = match operation {
-            Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => false,
+            Operation::Read { .. }
+            | Operation::ChangedPages(_)
+            | Operation::Watch { .. }
+            | Operation::CheckOwner { .. } => false,
             Operation::Append { .. } | Operation::Flush { .. } | Operation::Lock { .. } => true,
         };
         let now = (self.verifier.clock)();

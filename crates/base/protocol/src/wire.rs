@@ -38,6 +38,7 @@ pub(crate) mod kind {
     pub const CHANGED_PAGES: u8 = 8;
     pub const LOCK: u8 = 9;
     pub const CLUSTER: u8 = 10;
+    pub const CHECK_OWNER: u8 = 11;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -151,6 +152,13 @@ pub enum Operation {
         /// The durable position that the client already knows.
         durable_above: Lsn,
     },
+    /// Answered with [`Response::Marks`] once the bucket has shown that the attachment had no
+    /// successor when the request arrived. That rests on no lease, and so on no clock.
+    CheckOwner {
+        /// Whether the leader has just confirmed the route. It knows of every successor in its own
+        /// term, so the bucket need only have ruled out earlier ones.
+        is_route_confirmed: bool,
+    },
 }
 
 impl Operation {
@@ -171,6 +179,7 @@ impl Operation {
             | Operation::Lock { .. }
             | Operation::ChangedPages(_)
             | Operation::Flush { .. }
+            | Operation::CheckOwner { .. }
             | Operation::Watch { .. } => false,
         }
     }
@@ -237,6 +246,7 @@ impl Request {
             Operation::Lock { .. } => (kind::LOCK, 0),
             Operation::Flush { .. } => (kind::FLUSH, 0),
             Operation::Watch { .. } => (kind::WATCH, 0),
+            Operation::CheckOwner { .. } => (kind::CHECK_OWNER, 0),
         };
         put_frame(out, kind, flags, id, |out| {
             put_target(out, target);
@@ -260,6 +270,9 @@ impl Request {
                 }
                 Operation::Flush { through } => put_mark(out, *through),
                 Operation::Watch { durable_above } => out.put_u64_le(durable_above.0),
+                Operation::CheckOwner { is_route_confirmed } => {
+                    out.put_u8((*is_route_confirmed).into())
+                }
             }
         });
     }
@@ -330,6 +343,10 @@ impl Request {
             },
             kind::FLUSH => Operation::Flush { through: take_mark(&mut fields)? },
             kind::WATCH => Operation::Watch { durable_above: Lsn(fields.u64()?) },
+            kind::CHECK_OWNER => match fields.u8()? {
+                byte @ (0 | 1) => Operation::CheckOwner { is_route_confirmed: byte == 1 },
+                _ => return Err(Malformed("its `confirmed` is neither 0 nor 1")),
+            },
             _ => return Err(Malformed("its kind is not that of a request")),
         };
         fields.finish()?;

@@ -64,6 +64,7 @@ fn request() -> impl Strategy<Value = Request> {
             patience_ms
         }),
         mark().prop_map(|through| Operation::Flush { through }),
+        any::<bool>().prop_map(|is_route_confirmed| Operation::CheckOwner { is_route_confirmed }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
     ];
     let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)

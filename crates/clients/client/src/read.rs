@@ -7,7 +7,7 @@ use tidewell_types::{Error, Generation, Lsn, PageNo};
 use tokio::time::Instant;
 
 use crate::routes::Owner;
-use crate::tenant::{Retries, Tenant, misfit};
+use crate::tenant::{Retries, Setback, Tenant, Timing, misfit};
 
 /// How many requests of one long batch are in flight at a time.
 const PARTS_IN_FLIGHT: usize = 4;
@@ -179,18 +179,20 @@ impl Tenant {
         Ok(whole)
     }
 
-    /// Fails unless the controller confirms that no owner has followed `generation`.
+    /// Fails unless the controller and the owner confirm that no other has followed `generation`.
     async fn confirm_owner(
         &self,
         owner: &Owner,
         generation: Generation,
         deadline: Instant,
-    ) -> Result<(), Error> {
+        timing: Timing,
+    ) -> Result<(), Setback> {
         self.look_up(deadline).await?;
         if !self.whereabouts.is_confirmed() {
-            return Err(self.unsure());
+            return Err(self.unsure().into());
         }
-        self.accept(owner, generation)
+        self.accept(owner, generation)?;
+        self.check_owner(owner, generation, true, timing).await
     }
 
     async fn read_part(
@@ -214,7 +216,8 @@ impl Tenant {
             match self.send_above(at.generation, &owner, read, timing).await? {
                 Response::Pages(answer) if answer.iter().len() == pages.len() => {
                     if at.generation == Generation(0) && !answer.is_durable() {
-                        Box::pin(self.confirm_owner(&owner, answer.generation, deadline)).await?;
+                        Box::pin(self.confirm_owner(&owner, answer.generation, deadline, timing))
+                            .await?;
                     }
                     Ok(answer)
                 }

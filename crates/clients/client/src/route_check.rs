@@ -2,14 +2,14 @@
 //!
 //! A check waits for the controller unless that is known to be down. The first check that fails
 //! starts a probe in the background, and while the probe runs, no handle of the client waits.
-//! WAL that is not durable is then vouched for by its owner's lease.
+//! WAL that is not durable is then vouched for by the bucket.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_protocol::wire::{Marks, Operation};
-use tidewell_types::{Error, Generation, Lsn, SERVING_LEASE_WAIT};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -136,39 +136,35 @@ impl Tenant {
             Ok(RouteCheck::Skipped)
         })?;
         self.accept(owner, generation)?;
-        if check == RouteCheck::Made && self.whereabouts.is_confirmed() {
-            self.note_checked(generation, lsn);
-            return Ok(());
-        }
+        let is_route_confirmed = check == RouteCheck::Made && self.whereabouts.is_confirmed();
+        let (tenant, owner) = (self.clone(), owner.clone());
         // This goes on after a short deadline too, so that the next call need not wait.
-        let proof = tokio::spawn(self.clone().outlast_lease(owner.clone(), generation, lsn));
+        let proof = tokio::spawn(async move {
+            let (now, wait) = (Instant::now(), tenant.context.deadline.max(CHECK_TIMEOUT));
+            let deadline = now + wait + SLOW_CALL;
+            let timing = Timing { began: now, started: now, wait, deadline, was_overloaded: false };
+            tenant.check_owner(&owner, generation, is_route_confirmed, timing).await?;
+            tenant.note_checked(generation, lsn);
+            Ok(())
+        });
         timeout_at(deadline, proof).await.ok().and_then(Result::ok).ok_or(Setback::TimedOut)?
     }
 
-    /// Succeeds once the WAL up to `lsn` is durable, or its owner has answered on a later lease than
-    /// the one on which it took that WAL. A replaced owner can do neither.
-    ///
-    /// The owner times the wait, so it uses up the lease even if all its clocks have stood still.
-    async fn outlast_lease(
-        self,
-        owner: Arc<Owner>,
+    /// Has the owner of `generation` rule out the successors that the controller cannot know of.
+    pub(crate) async fn check_owner(
+        &self,
+        owner: &Owner,
         generation: Generation,
-        lsn: Lsn,
+        is_route_confirmed: bool,
+        timing: Timing,
     ) -> Result<(), Setback> {
-        // A lease is checked as a request arrives, so a second one must follow the wait.
-        for wait in [SERVING_LEASE_WAIT, Duration::ZERO] {
-            let now = Instant::now();
-            let deadline = now + (wait + SLOW_CALL).max(self.context.deadline);
-            let timing = Timing { began: now, started: now, wait, deadline, was_overloaded: false };
-            let watch = Operation::Watch { durable_above: Lsn(lsn.0.saturating_sub(1)) };
-            let marks = ask_for_marks(&self, &owner, watch, timing).await?;
-            self.accept(&owner, generation)?;
-            if marks.durable.lsn >= lsn {
-                break;
-            }
+        match ask_for_marks(self, owner, Operation::CheckOwner { is_route_confirmed }, timing).await
+        {
+            // A server from before 0.3.0 does not know the request.
+            Ok(_) | Err(Setback::Refused(Error { code: ErrorCode::Invalid, .. }, _)) => {}
+            Err(setback) => return Err(setback),
         }
-        self.note_checked(generation, lsn);
-        Ok(())
+        Ok(self.accept(owner, generation)?)
     }
 
     /// As [`Tenant::check_undurable`], for marks.

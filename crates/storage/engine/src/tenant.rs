@@ -126,6 +126,12 @@ impl Tenant {
         self.0.wait_for_lease(arrived, wait).await
     }
 
+    /// Succeeds once the store has shown that it had no successor at the time of this call. If the
+    /// leader has just confirmed it, only the successors from before that leader's term are in doubt.
+    pub async fn check_owner(&self, is_confirmed: bool, wait: Duration) -> Result<Progress, Error> {
+        self.0.check_owner_for_client(is_confirmed, wait).await.map(|()| self.progress())
+    }
+
     /// Whether every earlier attachment's lease is known to be over.
     pub fn has_opened(&self) -> bool {
         self.0.writer.lease.has_opened()

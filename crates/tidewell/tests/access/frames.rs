@@ -19,9 +19,10 @@ fn needed_for(request: &Request) -> Right {
     match request {
         Request::Ping | Request::Token(_) | Request::Cluster(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
-            Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => {
-                Right::Read
-            }
+            Operation::Read { .. }
+            | Operation::ChangedPages(_)
+            | Operation::Watch { .. }
+            | Operation::CheckOwner { .. } => Right::Read,
             Operation::Append { .. } | Operation::Flush { .. } | Operation::Lock { .. } => {
                 Right::Write
             }
@@ -48,6 +49,7 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },
+        Operation::CheckOwner { is_route_confirmed: false },
         Operation::ChangedPages(LogStretch {
             after: Lsn(0),
             after_generation: None,

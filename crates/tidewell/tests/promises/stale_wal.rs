@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tidewell_client::{Position, WriteLock};
 use tidewell_local::Node;
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{ErrorCode, Lsn, PageNo};
 use tokio::time::Instant;
 
-use crate::rig::{A_MOMENT, Rig, eventually, outage};
+use crate::rig::{A_MOMENT, Rig, eventually, outage, refusal};
 
 #[tokio::test]
 async fn no_call_tells_a_reader_of_the_wal_that_a_replaced_owner_took() {
@@ -59,6 +59,23 @@ async fn no_answer_to_an_operators_request_has_the_wal_that_a_replaced_owner_too
     assert_eq!(states.map(|it| it.unwrap().ingested_lsn), [saved.lsn; 3]);
 }
 
+/// Its lease never ends, as if it were renewed, and the controller that knows better is frozen.
+#[tokio::test]
+async fn a_replaced_owner_that_keeps_its_lease_shows_no_wal_while_the_controller_is_frozen() {
+    let rig = Rig::start_with_stale_owner(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, old) = (shop.save(10).await, shop.owner().await);
+    let reader = rig.new_client().tenant(shop.tenant.name());
+    reader.read_page(saved.lsn, PageNo(0)).await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.migrate(&shop, 1, true).await;
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    shop.append_at(&old, 5).await;
+
+    let told = reader.with_deadline(Duration::from_secs(5)).marks().await;
+    assert_eq!(refusal(told), ErrorCode::Unavailable);
+}
+
 #[tokio::test]
 async fn undurable_wal_is_reported_while_the_controller_is_frozen() {
     let rig = Rig::start_with(1, crate::rig::ignore_lease).await;
@@ -67,7 +84,6 @@ async fn undurable_wal_is_reported_while_the_controller_is_frozen() {
     let [replica, hasty] = [(); 2].map(|()| rig.new_client().tenant(shop.tenant.name()));
     replica.state().await.unwrap();
     hasty.state().await.unwrap();
-    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
     rig.cluster.pause(Node::Controller).await.unwrap();
     let end = shop.append_at(&owner, 5).await.lsn;
 
@@ -89,4 +105,5 @@ async fn undurable_wal_is_reported_while_the_controller_is_frozen() {
         hasty.with_deadline(deadline).marks().await.is_ok() && began.elapsed() < deadline
     };
     eventually("calls stopped waiting for the controller", is_prompt).await;
+    assert_eq!(replica.marks().await.unwrap().durable, saved);
 }

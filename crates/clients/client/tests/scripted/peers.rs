@@ -121,11 +121,13 @@ pub fn frame(id: u64, response: Response) -> BytesMut {
     frame
 }
 
-/// Answers pings by itself. Dropping it closes its sockets, as a crash would.
+/// Answers pings and checks of the owner by itself. Dropping it closes its sockets, as a crash would.
 pub struct Server {
     pub address: String,
     asked: mpsc::UnboundedReceiver<Asked>,
     frozen: watch::Sender<bool>,
+    /// What a head check would find.
+    pub is_replaced: watch::Sender<bool>,
     pub pings: watch::Receiver<usize>,
     _listening: AbortOnDropHandle<()>,
 }
@@ -134,6 +136,7 @@ pub struct Server {
 struct Wiring {
     asked: mpsc::UnboundedSender<Asked>,
     frozen: watch::Receiver<bool>,
+    is_replaced: watch::Receiver<bool>,
     pings: watch::Sender<usize>,
 }
 
@@ -143,14 +146,27 @@ impl Server {
         let address = listener.local_addr().unwrap().to_string();
         let (sender, asked) = mpsc::unbounded_channel();
         let (frozen, (counter, pings)) = (watch::Sender::new(false), watch::channel(0));
-        let wiring = Wiring { asked: sender, frozen: frozen.subscribe(), pings: counter };
+        let is_replaced = watch::Sender::new(false);
+        let wiring = Wiring {
+            asked: sender,
+            is_replaced: is_replaced.subscribe(),
+            frozen: frozen.subscribe(),
+            pings: counter,
+        };
         let listening = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((socket, _)) = listener.accept().await {
                 connections.spawn(converse(socket, connections.len(), wiring.clone()));
             }
         });
-        Server { address, asked, frozen, pings, _listening: AbortOnDropHandle::new(listening) }
+        Server {
+            address,
+            asked,
+            frozen,
+            is_replaced,
+            pings,
+            _listening: AbortOnDropHandle::new(listening),
+        }
     }
 
     pub async fn next(&mut self) -> Asked {
@@ -180,6 +196,16 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
         while let Some(received) = Frame::split_from(&mut buffer).unwrap() {
             let (id, socket) = (received.id, sender.clone());
             match Request::decode(&received).unwrap() {
+                Request::Tenant { target, operation: Operation::CheckOwner { .. }, .. } => {
+                    let answer = match *wiring.is_replaced.borrow() {
+                        true => Response::Refused { error: Error::moved("replaced"), marks: None },
+                        false => Response::Marks(Marks {
+                            generation: target.generation,
+                            ..Marks::default()
+                        }),
+                    };
+                    socket.send(frame(id, answer).freeze()).ok()?;
+                }
                 Request::Tenant { target, wait_ms, operation } => {
                     let asked = Asked { target, wait_ms, operation, connection, id, socket };
                     wiring.asked.send(asked).ok()?;

@@ -6,7 +6,7 @@ use tidewell_client::{ClientOptions, Position, ReadConnections};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Operation, Pages, Response};
 use tidewell_types::{
-    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo, SERVING_LEASE,
+    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo,
 };
 
 use crate::peers::{Scene, Server, marks, name, route, soon};
@@ -58,32 +58,25 @@ async fn a_new_handle_goes_by_its_clients_route_while_the_controller_is_down() {
     }
 }
 
-/// Plays an owner with undurable WAL whose clocks run only while a request waits, as if they had
-/// stopped at all other times. It has a whole lease left, and gets another only if `may_renew`.
-async fn serve_on_stopped_clocks(server: &mut Server, may_renew: bool) -> ! {
-    let mut clock = Duration::ZERO;
-    loop {
-        let asked = server.next().await;
-        asked.answer(match may_renew || clock < SERVING_LEASE {
-            true => Response::Marks(marks(1, LATER, EMPTY)),
-            false => Response::Refused { error: Error::unavailable("no lease"), marks: None },
-        });
-        clock += Duration::from_millis(asked.wait_ms.into());
-    }
-}
-
+/// The server answers for ever, as one does whose lease is renewed, and the controller knows no better.
 #[tokio::test]
-async fn without_a_controller_undurable_wal_is_shown_only_if_its_owner_gets_another_lease() {
-    for is_replaced in [false, true] {
+async fn undurable_wal_is_shown_only_if_its_owner_passes_a_head_check() {
+    for (is_replaced, is_down) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut scene = Scene::new().await;
         scene.tenant.route().await.unwrap();
-        scene.controller.directory.send_modify(|directory| directory.is_down = true);
+        scene.server.is_replaced.send_replace(is_replaced);
+        scene.controller.directory.send_modify(|directory| directory.is_down = is_down);
         let reader = scene.tenant.with_deadline(Duration::from_secs(2));
         let told = tokio::select! {
-            told = reader.marks() => told.map(|it| it.ingested).map_err(|it| it.code),
-            never = serve_on_stopped_clocks(&mut scene.server, !is_replaced) => never,
+            told = reader.marks() => told.map(|it| it.ingested).ok(),
+            never = repeat(&mut scene.server, || Response::Marks(marks(1, LATER, EMPTY))) => never,
         };
-        assert_eq!(told, if is_replaced { Err(ErrorCode::Unavailable) } else { Ok(LATER) });
+        assert_eq!(told, (!is_replaced).then_some(LATER));
+        let is_read = tokio::select! {
+            read = reader.read_page(BARE, PageNo(0)) => read.is_ok(),
+            never = repeat(&mut scene.server, || undurable_page(1)) => never,
+        };
+        assert_eq!(is_read, !is_replaced && !is_down);
     }
 }
 

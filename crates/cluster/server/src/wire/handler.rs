@@ -174,6 +174,9 @@ pub async fn answer_log_request(
             Box::pin(tenant.lock(writer, hold, patience, wait)).await
         }
         Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
+        Operation::CheckOwner { is_route_confirmed } => {
+            Box::pin(tenant.check_owner(is_route_confirmed, wait)).await
+        }
         Operation::Watch { durable_above } => {
             // A writer that has not heard of this attachment may have log to send again.
             let wait = if generation < tenant.generation() { Duration::ZERO } else { wait };

@@ -43,6 +43,7 @@ impl Host {
     pub fn begin_session(&self) -> impl Stream<Item = (TenantName, Generation)> + use<> {
         let answered = Instant::now();
         let check = |slot: Arc<Slot>| {
+            slot.tenant().inspect(|tenant| tenant.0.note_new_session());
             *slot.unchecked_since.lock() = (!slot.lease.covers(answered)).then_some(answered);
             async move {
                 // An earlier leader's successor may open without this one hearing of it.

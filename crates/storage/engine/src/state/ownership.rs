@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::shared::check_window::{CheckPermit, Urgency};
 use crate::state::attachment::Attachment;
+use crate::state::writer::Inherited;
 
 /// A request waits this long for a lapsed lease, even if it asked not to wait for log.
 const SHORTEST_LEASE_WAIT: Duration = Duration::from_secs(2);
@@ -169,7 +170,43 @@ impl Attachment {
     /// Makes a head check, which by itself gives no lease. It ends the attachment if another has
     /// replaced it, or if the head is unreadable or has gone back.
     pub async fn check_owner(&self) -> Result<(), Error> {
-        let asked = Instant::now();
+        self.check_owner_since(Instant::now()).await
+    }
+
+    /// Notes that a registration has just been answered.
+    pub fn note_new_session(&self) {
+        let inherited = Inherited { at: Instant::now(), index: self.index_number() };
+        *self.writer.inherited.lock() = Some(inherited);
+    }
+
+    /// See [`Tenant::check_owner`](crate::Tenant::check_owner).
+    pub async fn check_owner_for_client(
+        &self,
+        is_confirmed: bool,
+        wait: Duration,
+    ) -> Result<(), Error> {
+        // The second commit since the registration began after it, and proves as much as a check.
+        let inherited =
+            self.writer.inherited.lock().filter(|it| self.index_number() < it.index + 2);
+        let since = match inherited {
+            _ if !is_confirmed => Instant::now(),
+            Some(inherited) => inherited.at,
+            None => return self.check_live(),
+        };
+        timeout(wait, self.check_owner_since(since)).await.map_err(|_| {
+            let name = &self.namespace.tenant;
+            Error::unavailable(format!("the store has yet to confirm that {name} is still here"))
+        })??;
+        self.writer.inherited.lock().take_if(|it| it.at <= since);
+        Ok(())
+    }
+
+    fn index_number(&self) -> u64 {
+        self.reader.view.load().index.header().number
+    }
+
+    /// Passes if a head check that began after `asked` has passed.
+    async fn check_owner_since(&self, asked: Instant) -> Result<(), Error> {
         let _only_caller = self.writer.checking_owner.lock().await;
         let permit = self.context.check_window.enter(Urgency::Awaited).await;
         let mut checks = self.writer.head_checks.lock().await;

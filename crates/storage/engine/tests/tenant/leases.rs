@@ -21,7 +21,7 @@ fn passes(tenant: &Tenant) -> bool {
     tenant.may_answer(Instant::now()).unwrap()
 }
 
-fn is_head_check(request: &Logged) -> bool {
+pub fn is_head_check(request: &Logged) -> bool {
     request.kind == Kind::List && request.key.starts_with("index/")
 }
 

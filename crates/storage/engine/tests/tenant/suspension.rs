@@ -6,9 +6,12 @@ use std::time::Duration;
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::Revocations;
 use tidewell_resources::{Clock, Clocks};
+use tidewell_types::ErrorCode;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::checked::WAIT;
 use crate::leader::ask;
+use crate::leases::is_head_check;
 use crate::server::{Server, Setup, simulate};
 
 const MOMENT: Duration = Duration::from_millis(10);
@@ -86,4 +89,32 @@ fn an_owner_whose_clocks_all_stopped_passes_nothing_once_its_successor_has_opene
         std::thread::scope(|scope| scope.spawn(take_over).join().unwrap());
         assert!(!passes(&old), "a replaced owner answers");
     });
+}
+
+/// The old owner's clocks have stopped, so a new leader without records takes its lease for a running one.
+#[test]
+fn an_owner_whose_lease_a_new_leader_renews_fails_a_clients_check_if_it_has_been_replaced() {
+    for is_replaced in [false, true] {
+        simulate(async move {
+            let server = server();
+            let old = server.create_leased("a").await.tenant;
+            let head_checks =
+                || server.bucket.take_log().iter().filter(|it| is_head_check(it)).count();
+            head_checks();
+            old.check_owner(true, WAIT).await.unwrap();
+            assert_eq!(head_checks(), 0, "its own leader knows of any successor");
+            let take_over = || simulate(async { drop(server.neighbour().take_over("a", 2).await) });
+            if is_replaced {
+                std::thread::scope(|scope| scope.spawn(take_over).join().unwrap());
+            }
+            assert_eq!(server.register().await, 1);
+            server.list("a", Some(1));
+            assert!(passes(&old));
+            let checked = old.check_owner(true, WAIT).await.map(drop).map_err(|it| it.code);
+            assert_eq!(checked, if is_replaced { Err(ErrorCode::Moved) } else { Ok(()) });
+            head_checks();
+            _ = old.check_owner(true, WAIT).await;
+            assert_eq!(head_checks(), 0, "one check lasts for the whole session");
+        });
+    }
 }
