@@ -134,6 +134,7 @@ def parse_root(data):
     r.take(8 if flags & 256 else 0)  # the tenant's id
     [r.varint() for _ in range(flags & 512 and 2 * r.varint())]  # the gaps in its history
     r.take(4 if flags & 1024 else 0)  # the successor
+    flags & 2048 and r.varint()  # when the tenant got its name
     for _ in range(r.varint()):
         key = f"objects/{root['tenant']}/{root['created']}/{r.varint()}-{r.varint()}.chunk"
         root["chunks"][key] = key, r.varint(), int.from_bytes(r.take(4), "little")
