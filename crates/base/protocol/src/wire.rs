@@ -24,7 +24,7 @@ pub const MAX_READ_PAGES: usize = 256;
 /// The id of a refusal that answers no request: the server is closing the connection.
 pub const CONNECTION_ID: u64 = 0;
 
-/// The flag of a read whose answer may hold packed pages. No other flag is defined.
+/// The flag of a read whose answer may hold packed pages.
 const ACCEPTS_PACKED_PAGES: u8 = 1;
 
 pub(crate) mod kind {
@@ -129,6 +129,8 @@ pub enum Operation {
         end_digest: Digest,
         /// Set if the entries are one part of a larger entry. Only the last part extends the log.
         part: Option<Part>,
+        /// Whether it also flushes. A part must say `Later`, since its entry is saved anyway.
+        flush: Flush,
         /// Entries as [`Entry::encode`](tidewell_types::Entry::encode) writes them.
         entries: Bytes,
     },
@@ -161,13 +163,24 @@ pub enum Operation {
     },
 }
 
+/// When an append is made durable. The numbers are the flags of its frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flush {
+    /// When somebody asks, or the server chooses.
+    Later = 0,
+    /// At once. The append is answered as soon as it is readable.
+    Begin = 1,
+    /// At once, and the append is answered when it is durable, or else when its wait ends.
+    Await = 2,
+}
+
 impl Operation {
     /// An append of encoded `entries`, for a caller that has not computed their digest yet. Fails if
     /// they are malformed.
     pub fn append(previous: Mark, entries: impl Into<Bytes>) -> Result<Operation, Error> {
         let entries = entries.into();
         let end_digest = scan_log(previous, &entries, |_| Ok(()))?.digest;
-        Ok(Operation::Append { previous, end_digest, part: None, entries })
+        Ok(Operation::Append { previous, end_digest, part: None, flush: Flush::Later, entries })
     }
 
     /// Whether it can take effect before it is answered. A lock is granted only with its answer, and
@@ -241,8 +254,8 @@ impl Request {
             Operation::Read { .. } if accepts_packed_pages => (kind::READ, ACCEPTS_PACKED_PAGES),
             Operation::Read { .. } => (kind::READ, 0),
             Operation::ChangedPages(_) => (kind::CHANGED_PAGES, 0),
-            Operation::Append { part: None, .. } => (kind::APPEND, 0),
-            Operation::Append { .. } => (kind::APPEND_PART, 0),
+            Operation::Append { part: None, flush, .. } => (kind::APPEND, *flush as u8),
+            Operation::Append { flush, .. } => (kind::APPEND_PART, *flush as u8),
             Operation::Lock { .. } => (kind::LOCK, 0),
             Operation::Flush { .. } => (kind::FLUSH, 0),
             Operation::Watch { .. } => (kind::WATCH, 0),
@@ -257,7 +270,7 @@ impl Request {
                     pages.iter().for_each(|page| out.put_u64_le(page.0));
                 }
                 Operation::ChangedPages(stretch) => changed_pages::put_stretch(out, stretch),
-                Operation::Append { previous, end_digest, part, entries } => {
+                Operation::Append { previous, end_digest, part, entries, .. } => {
                     put_mark(out, *previous);
                     out.put_u64_le(end_digest.0);
                     part.inspect(|&part| put_part(out, part));
@@ -304,9 +317,12 @@ impl Request {
     /// Reads a request. An error concerns this frame alone; the connection can go on.
     pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
         let mut fields = Cursor::new(&frame.body);
-        if frame.flags != 0 && !frame.accepts_packed_pages() {
-            return Err(Malformed("it has a flag that its kind does not define"));
-        }
+        let flush = match (frame.kind, frame.flags) {
+            (_, 0) | (kind::READ, ACCEPTS_PACKED_PAGES) => Flush::Later,
+            (kind::APPEND, 1) => Flush::Begin,
+            (kind::APPEND, 2) => Flush::Await,
+            _ => return Err(Malformed("it has a flag that its kind does not define")),
+        };
         if frame.kind == kind::PING {
             return fields.finish().map(|()| Request::Ping);
         }
@@ -334,7 +350,7 @@ impl Request {
                     .then(|| take_part(&mut fields))
                     .transpose()?;
                 let entries = frame.body.slice_ref(fields.take(fields.rest().len())?);
-                Operation::Append { previous, end_digest, part, entries }
+                Operation::Append { previous, end_digest, part, flush, entries }
             }
             kind::LOCK => Operation::Lock {
                 writer: fields.u64()?,

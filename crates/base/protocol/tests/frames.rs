@@ -5,8 +5,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidewell_protocol::wire::{
-    Frame, FrameDecoder, FrameError, Header, MAX_BODY_BYTES, MAX_READ_PAGES, Marks, Operation,
-    Pages, Request, Response, Target,
+    Flush, Frame, FrameDecoder, FrameError, Header, MAX_BODY_BYTES, MAX_READ_PAGES, Marks,
+    Operation, Pages, Request, Response, Target,
 };
 use tidewell_types::{
     ChangedPages, ClusterId, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch, Lsn,
@@ -38,14 +38,22 @@ fn request() -> impl Strategy<Value = Request> {
     let operation = prop_oneof![
         (any::<u64>(), vec(any::<u64>().prop_map(PageNo), 1..=MAX_READ_PAGES))
             .prop_map(|(lsn, pages)| Operation::Read { lsn: Lsn(lsn), pages }),
-        (mark(), any::<(u64, Option<(u16, u64, bool)>, Vec<u8>)>()).prop_map(
-            |(previous, (end, part, log))| {
+        (mark(), any::<(u64, Option<(u16, u64, bool)>, Vec<u8>)>(), 0..3_usize).prop_map(
+            |(previous, (end, part, log), flush)| {
+                let flush = [Flush::Later, Flush::Begin, Flush::Await]
+                    [if part.is_some() { 0 } else { flush }];
                 let part = part.map(|(number, after, is_last)| Part {
                     number,
                     after: Digest(after),
                     is_last,
                 });
-                Operation::Append { previous, end_digest: Digest(end), part, entries: log.into() }
+                Operation::Append {
+                    previous,
+                    end_digest: Digest(end),
+                    part,
+                    flush,
+                    entries: log.into(),
+                }
             }
         ),
         (any::<(u64, Option<u64>)>(), prop::option::of(1u64..)).prop_map(

@@ -130,8 +130,7 @@ async fn take_over(tenant: Tenant) -> Result<(LogWriter, Position), Error> {
         let mut changes = if end.lsn == Lsn(0) { Header::format() } else { Vec::new() };
         changes.push(name_primary(u128::from_le_bytes(name)));
         let writer = tenant.open_writer_at(marks, WriterOptions::default());
-        writer.append(&Entry { lsn: Lsn(end.lsn.0.saturating_add(1)), changes }).await?;
-        match writer.flush().await {
+        match writer.commit(&Entry { lsn: Lsn(end.lsn.0.saturating_add(1)), changes }).await {
             Ok(position) => return Ok((writer, position)),
             Err(error) if error.code == ErrorCode::Conflict => {}
             Err(error) => return Err(error.into()),

@@ -78,7 +78,7 @@ impl Pen {
         let (stamp, last) = (self.stamp(lsn), self.progress().appended.lsn);
         let mut entry = Entry { lsn, changes };
         entry.changes.push((STAMP_PAGE, Change::Patch { offset: 0, data: &stamp }));
-        let outcome = self.within(self.writer.append(&entry.at(now_unix_ms()))).await;
+        let outcome = self.within(self.writer.append_and_flush(&entry.at(now_unix_ms()))).await;
         // The writer may take the entry and report that earlier ones were refused. So will the next wait.
         let is_taken = last < lsn && self.progress().appended.lsn == lsn;
         if is_taken { Ok(()) } else { outcome }

@@ -502,6 +502,11 @@ impl Tenant {
         Ok(self.progress())
     }
 
+    /// Begins to make the log durable through `lsn`, unless too many flushes are unfinished.
+    pub fn begin_flush(&self, lsn: Lsn) {
+        flush::request_flush(&self.0, lsn);
+    }
+
     /// Takes or renews the advisory write lock for `hold`, or releases it if that is zero. It is a
     /// `conflict` once another writer has held the lock for `patience`.
     pub async fn lock(

@@ -11,7 +11,7 @@ use tidewell_client::WriterOptions;
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;
 use tidewell_net::{Network, Stream};
-use tidewell_protocol::wire::{Operation, Request, Response};
+use tidewell_protocol::wire::{Flush, Operation, Request, Response};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
@@ -49,6 +49,7 @@ pub async fn large_append(rig: &Rig, bytes: usize) -> Vec<u8> {
         previous: Mark::default(),
         end_digest: Default::default(),
         part: None,
+        flush: Flush::Later,
         entries: vec![0; bytes].into(),
     };
     encoded(&rig.request("shop", append).await).into()

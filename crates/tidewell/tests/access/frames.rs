@@ -1,7 +1,7 @@
 //! Every frame, with every token that it must refuse.
 
 use tidewell_auth::Scope;
-use tidewell_protocol::wire::{Frame, Operation, Request, Response};
+use tidewell_protocol::wire::{Flush, Frame, Operation, Request, Response};
 use tidewell_types::{ErrorCode, LogStretch, Lsn, Mark, PageNo, Part, scan_log};
 
 use crate::rig::{Rig, entry, name};
@@ -59,7 +59,13 @@ async fn samples(rig: &Rig) -> Vec<Request> {
         Operation::append(tip, entries).unwrap(),
         Operation::Lock { writer: 1, hold_ms: 1000, patience_ms: 0 },
         Operation::append(middle, more).unwrap(),
-        Operation::Append { previous: end, end_digest, part, entries: last.into() },
+        Operation::Append {
+            previous: end,
+            end_digest,
+            part,
+            flush: Flush::Later,
+            entries: last.into(),
+        },
     ] {
         samples.push(rig.request("shop", operation).await);
     }

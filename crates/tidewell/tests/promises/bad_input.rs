@@ -5,7 +5,9 @@ use std::process::Stdio;
 use bytes::{BufMut, BytesMut};
 use tidewell_emulator::Faults;
 use tidewell_local::Node;
-use tidewell_protocol::wire::{Frame, GREETING, Header, MAX_BODY_BYTES, Operation, Response};
+use tidewell_protocol::wire::{
+    Flush, Frame, GREETING, Header, MAX_BODY_BYTES, Operation, Response,
+};
 use tidewell_types::{Digest, ErrorCode, Lsn, Mark};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -163,6 +165,7 @@ async fn one_bad_change_or_entry_makes_its_whole_append_invalid() {
             previous: shop.tip,
             end_digest: Digest(0),
             part: None,
+            flush: Flush::Later,
             entries: entries.into(),
         };
         assert_eq!(refusal(owner.ask_for_marks(append).await), ErrorCode::Invalid);
@@ -179,7 +182,13 @@ async fn an_append_that_was_damaged_before_its_crc_is_refused_and_can_be_sent_ag
     let end_digest = shop.tip.digest;
     let append = |entries: &[u8]| {
         let entries = entries.to_vec().into();
-        owner.ask_for_marks(Operation::Append { previous, end_digest, part: None, entries })
+        owner.ask_for_marks(Operation::Append {
+            previous,
+            end_digest,
+            part: None,
+            flush: Flush::Later,
+            entries,
+        })
     };
 
     // The first change's page number follows its entry's position and count. Any number is valid.

@@ -1,8 +1,9 @@
 //! What was reported durable stays, and what was not is sent again by the writer.
 
 use tidewell_client::WriterOptions;
-use tidewell_emulator::{Hold, Method};
+use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
+use tidewell_protocol::wire::{Flush, Operation};
 use tidewell_types::ErrorCode;
 use tokio::time::timeout;
 
@@ -48,6 +49,39 @@ async fn a_dead_or_frozen_servers_tenant_is_served_elsewhere_with_all_its_log() 
         }
         shop.assert_exact().await;
     }
+}
+
+#[tokio::test]
+async fn an_append_that_flushes_is_saved_unasked_and_says_that_it_is_durable_only_once_it_is() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let owner = shop.owner().await;
+    let mut append = async |flush, wait| {
+        let (previous, mut entries) = (shop.tip, Vec::new());
+        shop.compose(5).iter().for_each(|entry| entry.encode(&mut entries).unwrap());
+        let (end_digest, entries) = (shop.tip.digest, entries.into());
+        let append = Operation::Append { previous, end_digest, part: None, flush, entries };
+        let marks = owner.clone().waiting(wait).ask_for_marks(append).await.unwrap();
+        assert_eq!(marks.ingested, shop.tip);
+        marks
+    };
+    let saved = append(Flush::Await, PATIENCE).await;
+    assert_eq!(saved.durable, saved.ingested);
+
+    // The timer's flush would come long after this wait.
+    let begun = append(Flush::Begin, PATIENCE).await;
+    let watch = Operation::Watch { durable_above: saved.durable.lsn };
+    let watched = owner.clone().waiting(10 * A_MOMENT).ask_for_marks(watch).await.unwrap();
+    assert_eq!(watched.durable, begun.ingested);
+
+    rig.store().set_faults(&outage()).await.unwrap();
+    for (flush, wait) in [(Flush::Begin, PATIENCE), (Flush::Await, A_MOMENT)] {
+        assert_eq!(append(flush, wait).await.durable, begun.ingested);
+    }
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    append(Flush::Await, PATIENCE).await;
+    rig.wipe(Node::Server(0)).await;
+    shop.assert_exact().await;
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewell_client::{Connection, LargeEntry, LogWriter, Progress, WriterOptions};
 use tidewell_protocol::http::Route;
-use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
+use tidewell_protocol::wire::{Flush, Marks, Operation, Request, Response, Target};
 use tidewell_types::{Error, ErrorCode, Generation, LogEntry, Lsn, Mark};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -169,6 +169,7 @@ pub async fn rival(job: Job, is_stubborn: bool) {
                 previous,
                 end_digest: end.digest,
                 part: None,
+                flush: Flush::Later,
                 entries: encoded.into(),
             })
             .await?;

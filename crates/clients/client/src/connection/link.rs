@@ -456,6 +456,7 @@ mod tests {
             previous: Mark::default(),
             end_digest: Digest(0),
             part: None,
+            flush: tidewell_protocol::wire::Flush::Later,
             entries,
         };
         let (of_one, target) =

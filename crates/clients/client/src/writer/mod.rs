@@ -16,7 +16,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_protocol::wire::{Marks, Operation};
+use tidewell_protocol::wire::{Flush, Marks, Operation};
 use tidewell_types::{Error, ErrorCode, LogEntry, Lsn, Mark};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -174,7 +174,7 @@ impl LogWriter {
     ///
     /// The server dates the entry, unless it has a time from [`Entry::at`](tidewell_types::Entry::at).
     pub async fn append(&self, entry: &impl LogEntry) -> Result<(), Error> {
-        self.state.push(std::slice::from_ref(entry)).await
+        self.state.push(std::slice::from_ref(entry), Flush::Later).await
     }
 
     /// Takes several entries, waiting while the writer is full.
@@ -186,7 +186,20 @@ impl LogWriter {
     /// that refusal and **has taken the entries**. The writer exceeds its capacity in that way only once
     /// until it has had room again. Any other wait that a refusal ends takes nothing, and is `overloaded`.
     pub async fn append_all(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
-        self.state.push(entries).await
+        self.state.push(entries, Flush::Later).await
+    }
+
+    /// [`LogWriter::append`], but the request that carries the entry also begins its flush. It does
+    /// not wait for that flush, and the entry is readable meanwhile.
+    pub async fn append_and_flush(&self, entry: &impl LogEntry) -> Result<(), Error> {
+        self.state.push(std::slice::from_ref(entry), Flush::Begin).await
+    }
+
+    /// Appends an entry and waits until it is durable, which takes one request. Later entries are not
+    /// sent until then. After an error, [`LogWriter::progress`] tells whether the entry was taken.
+    pub async fn commit(&self, entry: &impl LogEntry) -> Result<Position, Error> {
+        self.state.push(std::slice::from_ref(entry), Flush::Await).await?;
+        self.wait_durable(entry.lsn()).await
     }
 
     /// [`LogWriter::append_all`] without the wait: returns `false`, and takes nothing, if it is full.

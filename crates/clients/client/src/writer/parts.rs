@@ -7,7 +7,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
+use tidewell_protocol::wire::{Flush, MAX_APPEND_BYTES, Marks, Operation};
 use tidewell_types::{Change, EntryHeader, Error, ErrorCode, Lsn, MAX_PARTS, Mark, PageNo, Part};
 use tokio::time::Instant;
 
@@ -228,6 +228,12 @@ impl<D: AsRef<[u8]>, Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>
         }
         let (previous, end_digest, entries) =
             (self.previous, self.end.digest, Bytes::from(encoded));
-        Ok(Some(Operation::Append { previous, end_digest, part: Some(part), entries }))
+        Ok(Some(Operation::Append {
+            previous,
+            end_digest,
+            part: Some(part),
+            flush: Flush::Later,
+            entries,
+        }))
     }
 }

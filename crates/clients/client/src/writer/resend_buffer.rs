@@ -19,7 +19,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
+use tidewell_protocol::wire::{Flush, MAX_APPEND_BYTES, Marks, Operation};
 use tidewell_types::{Cursor, EntryHeader, Error, Generation, LogEntry, Lsn, Mark};
 
 use crate::pool::SHORT_APPEND_BYTES;
@@ -102,6 +102,8 @@ pub(super) struct ResendBuffer {
     flush_due: Lsn,
     /// What the flush after that must cover.
     flush_wanted: Lsn,
+    /// The last entry that was [committed](super::LogWriter::commit).
+    committed: Lsn,
     /// The start and the end of the last entry that was sent [in parts](super::parts), which it does not hold.
     in_parts: Option<[Mark; 2]>,
     /// The end of the last append, until a server has given marks again.
@@ -131,6 +133,7 @@ impl ResendBuffer {
             held_bytes: 0,
             flush_due: durable.lsn,
             flush_wanted: durable.lsn,
+            committed: durable.lsn,
             in_parts: None,
             unanswered_end: None,
             foreign_resent: Lsn(0),
@@ -288,10 +291,20 @@ impl ResendBuffer {
         };
         let end = self.segments[sent + count - 1].end;
         self.unanswered_end = Some(end.lsn);
-        Some((
-            Operation::Append { previous: start, end_digest: end.digest, part: None, entries },
-            end,
-        ))
+        let (end_digest, flush) = (end.digest, self.flush_with(previous.lsn, end.lsn));
+        Some((Operation::Append { previous: start, end_digest, part: None, flush, entries }, end))
+    }
+
+    /// The append that completes what the next flush must cover begins that flush. It waits for it
+    /// only if it is a commit, and no log is queued behind it.
+    fn flush_with(&self, after: Lsn, end: Lsn) -> Flush {
+        if self.flush_due <= after || self.flush_due > end {
+            Flush::Later
+        } else if end == self.committed && end == self.appended.lsn {
+            Flush::Await
+        } else {
+            Flush::Begin
+        }
     }
 
     /// Segments are held for a long time, so each gets an allocation of exactly its size.
@@ -317,6 +330,12 @@ impl ResendBuffer {
     pub fn want_flush(&mut self) {
         self.flush_wanted = self.appended.lsn;
         self.advance_flush();
+    }
+
+    /// The same, by one request if the last entry has not been sent.
+    pub fn want_commit(&mut self) {
+        self.committed = self.appended.lsn;
+        self.want_flush();
     }
 
     pub fn is_flushing(&self) -> bool {

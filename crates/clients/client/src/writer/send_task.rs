@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tidewell_protocol::wire::{Marks, Operation, Response};
+use tidewell_protocol::wire::{Flush, Marks, Operation, Response};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark};
 use tokio::time::Instant;
 
@@ -194,6 +194,7 @@ impl SendTask {
             previous,
             end_digest: previous.digest,
             part: None,
+            flush: Flush::Later,
             entries: Bytes::new(),
         };
         let timing = timing(&nothing, APPEND_WAIT);

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewell_protocol::wire::Marks;
+use tidewell_protocol::wire::{Flush, Marks};
 use tidewell_types::{Error, ErrorCode, LogEntry, Lsn, Mark};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -201,7 +201,7 @@ impl WriterState {
     /// Takes the entries if there is room, and says whether there was.
     pub fn try_push(&self, entries: &[impl LogEntry]) -> Result<bool, Error> {
         let ended_holds = self.holds.lock().ended;
-        self.take(entries, ended_holds, false)
+        self.take(entries, Flush::Later, ended_holds, false)
     }
 
     /// Also takes them without room if it `may_overdraw`, but never twice in a row.
@@ -209,6 +209,7 @@ impl WriterState {
     fn take(
         &self,
         entries: &[impl LogEntry],
+        flush: Flush,
         ended_holds: u64,
         may_overdraw: bool,
     ) -> Result<bool, Error> {
@@ -226,6 +227,11 @@ impl WriterState {
             let may_take = has_room || may_overdraw && !self.is_overdrawn.load(SeqCst);
             if may_take {
                 buffer.push(entries)?;
+                match flush {
+                    Flush::Later => {}
+                    Flush::Begin => buffer.want_flush(),
+                    Flush::Await => buffer.want_commit(),
+                }
                 self.is_overdrawn.store(!has_room, SeqCst);
             }
             Ok(may_take)
@@ -238,11 +244,12 @@ impl WriterState {
     fn end_push(
         &self,
         entries: &[impl LogEntry],
+        flush: Flush,
         ended_holds: u64,
         refusal: Error,
     ) -> Result<(), Error> {
         let is_invalid = refusal.code == ErrorCode::Invalid;
-        match self.take(entries, ended_holds, !is_invalid)? {
+        match self.take(entries, flush, ended_holds, !is_invalid)? {
             true if is_invalid => Ok(()),
             true => Err(refusal),
             false => Err(Error::overloaded(format!(
@@ -252,16 +259,16 @@ impl WriterState {
         }
     }
 
-    pub async fn push(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
+    pub async fn push(&self, entries: &[impl LogEntry], flush: Flush) -> Result<(), Error> {
         let (mut refusals, ended_holds) = (None, self.holds.lock().ended);
         loop {
             let (own, shared) = (self.progressed.notified(), self.share.room().notified());
-            if self.take(entries, ended_holds, false)? {
+            if self.take(entries, flush, ended_holds, false)? {
                 return Ok(());
             }
             let waiting = self.go_on_waiting(&self.guarded.lock(), &mut refusals);
             if let Err(refusal) = waiting {
-                return self.end_push(entries, ended_holds, refusal);
+                return self.end_push(entries, flush, ended_holds, refusal);
             }
             tokio::select! { biased; () = own => {} () = shared => {} }
         }

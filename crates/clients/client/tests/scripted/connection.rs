@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_client::{Connection, ConnectionError};
-use tidewell_protocol::wire::{CONNECTION_ID, Header, Operation, Request, Response, Target};
+use tidewell_protocol::wire::{CONNECTION_ID, Flush, Header, Operation, Request, Response, Target};
 use tidewell_types::{Error, Generation, Incarnation, Mark};
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinHandle;
@@ -20,6 +20,7 @@ fn call_within(connection: &Connection, bytes: usize, time: Duration) -> Call {
         previous: Mark::default(),
         end_digest: Default::default(),
         part: None,
+        flush: Flush::Later,
         entries: vec![1; bytes].into(),
     };
     let (connection, request) =

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewell_client::{
     LargeEntry, LogBudget, LogWriter, Position, Progress, Tenant, WriterOptions,
 };
-use tidewell_protocol::wire::{Marks, Operation, Response};
+use tidewell_protocol::wire::{Flush, Marks, Operation, Response};
 use tidewell_types::{
     Change, Digest, Entry, Error, ErrorCode, Generation, Lsn, Mark, PageNo, scan_log,
 };
@@ -40,7 +40,7 @@ impl Asked {
 
     #[track_caller]
     fn appends(self, from: u64, to: u64) -> Asked {
-        let Operation::Append { previous, end_digest, part: None, entries } = &self.operation
+        let Operation::Append { previous, end_digest, part: None, entries, .. } = &self.operation
         else {
             panic!("{:?} is not an append", self.operation)
         };
@@ -133,6 +133,33 @@ async fn what_queues_behind_an_append_goes_in_the_next_and_every_step_is_reporte
     tokio::task::yield_now().await;
     writer.append(&entry(4)).await.unwrap();
     scene.server.next().await.appends(3, 4);
+}
+
+#[tokio::test]
+async fn a_commit_is_one_request_and_is_followed_by_a_flush_only_if_its_wait_ends() {
+    let mut scene = Scene::new().await;
+    let (writer, server) = (open(&mut scene).await, &mut scene.server);
+    let flushing = |asked: Asked, expected| {
+        assert!(matches!(asked.operation, Operation::Append { flush, .. } if flush == expected));
+        asked
+    };
+    let (first, second) = (entry(1), entry(2));
+    let answer = async {
+        flushing(server.next().await, Flush::Await).appends(0, 1).tell(marks(1, mark(1), mark(1)));
+    };
+    assert_eq!(tokio::join!(writer.commit(&first), answer).0.unwrap().lsn, Lsn(1));
+    let answer = async {
+        flushing(server.next().await, Flush::Await).appends(1, 2).tell(marks(1, mark(2), mark(1)));
+        let flush = server.next().await.flushes(2);
+        assert_eq!(writer.progress().durable, mark(1));
+        flush.tell(marks(1, mark(2), mark(2)));
+    };
+    assert_eq!(tokio::join!(writer.commit(&second), answer).0.unwrap().lsn, Lsn(2));
+
+    writer.append_and_flush(&entry(3)).await.unwrap();
+    flushing(server.next().await, Flush::Begin).appends(2, 3).tell(marks(1, mark(3), mark(3)));
+    writer.append(&entry(4)).await.unwrap();
+    flushing(server.next().await, Flush::Later).appends(3, 4);
 }
 
 #[tokio::test]

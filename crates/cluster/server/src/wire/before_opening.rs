@@ -37,7 +37,7 @@ pub async fn take_before_opening(
     let tenant = open_to(tenant, name, subject).ok()?;
     let taken = match operation {
         Operation::Watch { .. } => Ok(()),
-        Operation::Append { previous, end_digest, part: None, entries } => {
+        Operation::Append { previous, end_digest, part: None, entries, .. } => {
             let (digest, end_digest) = (Some(previous.digest), Some(*end_digest));
             let (entries, wait) = (entries.clone(), Duration::ZERO);
             let append =

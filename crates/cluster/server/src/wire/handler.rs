@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 use tidewell_auth::Subject;
 use tidewell_engine::{Progress, Tenant, UnfinishedRead};
-use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
+use tidewell_protocol::wire::{Flush, Marks, Operation, Pages, Response, Target};
 use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
 use tokio::time::Instant;
 
@@ -135,6 +135,7 @@ pub async fn answer_log_request(
     operation: Operation,
 ) -> Response {
     let began = Instant::now();
+    let deadline = began + wait;
     if wait.is_zero()
         && let Some(error) =
             Box::pin(take_before_opening(&server, &target, subject, highest_lsn, &operation)).await
@@ -158,15 +159,27 @@ pub async fn answer_log_request(
             let changed = Box::pin(tenant.changed_pages(stretch, wait)).await;
             return changed.map_or_else(refusal, Response::ChangedPages);
         }
-        Operation::Append { previous, end_digest, part: Some(part), entries } => {
+        Operation::Append { previous, end_digest, part: Some(part), entries, .. } => {
             let taken =
                 tenant.append_part(highest_lsn, previous, part, Some(end_digest), entries, wait);
             Box::pin(taken).await.map(|(progress, _)| progress)
         }
-        Operation::Append { previous, end_digest, part: None, entries } => {
+        Operation::Append { previous, end_digest, part: None, flush, entries } => {
             let digest = Some(previous.digest);
             let end_digest = Some(end_digest);
-            tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await
+            let append =
+                tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait);
+            match (append.await, flush) {
+                (Ok(appended), Flush::Begin) => {
+                    tenant.begin_flush(appended.ingested.lsn);
+                    Ok(appended)
+                }
+                (Ok(appended), Flush::Await) => {
+                    let wait = deadline.saturating_duration_since(Instant::now());
+                    Ok(Box::pin(flush_append(&tenant, appended, wait)).await)
+                }
+                (outcome, _) => outcome,
+            }
         }
         Operation::Lock { writer, hold_ms, patience_ms } => {
             let [hold, patience] =
@@ -189,6 +202,15 @@ pub async fn answer_log_request(
             Response::Refused { error, marks: Some(marks(&tenant, tenant.progress())) }
         }
         Err(error) => refusal(error),
+    }
+}
+
+/// Waits for an append to become durable. It has been applied, so it is acknowledged even if it does not.
+async fn flush_append(tenant: &Tenant, appended: Progress, wait: Duration) -> Progress {
+    let end = appended.ingested;
+    match tenant.flush(Some(end), wait).await {
+        Ok(saved) => Progress { ingested: end, durable: end, horizon: saved.horizon.min(end.lsn) },
+        Err(_) => appended,
     }
 }
 

@@ -69,11 +69,7 @@ pub async fn flush_through(
         if durable >= lsn {
             return Ok(());
         }
-        let context = &attachment.context;
-        let has_room = context.needed_log_memory_bytes() + FLUSH_BYTES <= context.log_limit_bytes();
-        if attachment.reader.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
-            request_flush(attachment, lsn);
-        }
+        request_flush(attachment, lsn);
         let progress = attachment.wait_for_commit(deadline, durable).await?;
         if progress.durable.lsn == durable {
             let message = format!("the log is durable up to {durable}, and is still being saved");
@@ -82,8 +78,13 @@ pub async fn flush_through(
     }
 }
 
-/// Begins or queues the flush of the open memtable, if that holds `lsn`.
-fn request_flush(attachment: &Arc<Attachment>, lsn: Lsn) {
+/// Begins or queues the flush of the open memtable, if that holds `lsn` and few flushes are unfinished.
+pub fn request_flush(attachment: &Arc<Attachment>, lsn: Lsn) {
+    let context = &attachment.context;
+    let has_room = context.needed_log_memory_bytes() + FLUSH_BYTES <= context.log_limit_bytes();
+    if attachment.reader.view.load().unsaved.len() > if has_room { MAX_UNSAVED } else { 1 } {
+        return;
+    }
     let mut log = attachment.writer.log.lock();
     let Some(open) = log.open.as_ref().filter(|open| open.layer.start() < lsn) else { return };
     // A commit looks at the flag after it has raised the durable position, so it cannot miss it.

@@ -21,7 +21,7 @@ fn empty() -> ResendBuffer {
 
 /// The next append's start, end and size.
 fn next(buffer: &mut ResendBuffer) -> Option<(Mark, Mark, usize)> {
-    let Operation::Append { previous, end_digest, part: None, entries } =
+    let Operation::Append { previous, end_digest, part: None, entries, .. } =
         buffer.append_after(buffer.ingested())?.0
     else {
         unreachable!()

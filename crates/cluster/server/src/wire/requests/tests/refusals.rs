@@ -32,7 +32,13 @@ async fn an_append_that_is_refused_for_want_of_room_is_not_applied() {
 
     assert!((0..1000).any(|_| !scene.has_room_for(Operation::Watch { durable_above: Lsn(9) })));
     let (end_digest, entries) = (digest.then(&log), log.into());
-    assert!(!scene.has_room_for(Operation::Append { previous, end_digest, part: None, entries }));
+    assert!(!scene.has_room_for(Operation::Append {
+        previous,
+        end_digest,
+        part: None,
+        flush: tidewell_protocol::wire::Flush::Later,
+        entries
+    }));
     sleep(2 * SECOND).await;
     assert_eq!(scene.tenant.progress().ingested, previous);
     assert!(scene.has_room_for(Operation::Watch { durable_above: Lsn(0) }), "it need not wait");
