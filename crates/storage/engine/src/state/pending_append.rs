@@ -1,5 +1,6 @@
 //! The state of an append that is being [written through](crate::write::write_through).
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -41,9 +42,11 @@ pub struct UploadedPart {
     pub stratum: Stratum,
     pub uploaded: Vec<Uploaded>,
     pub has_long_chain: bool,
+    /// Ascending ranges that cover every page of which the layers have a version.
+    pub changed: Vec<RangeInclusive<PageNo>>,
     /// Whether its writer has dated none of its entries.
     pub is_undated: bool,
-    /// Counts the layers against the memory for indexes until the index has them.
+    /// Counts the layers and the ranges against the memory for indexes until the index has them.
     pub index_memory: Charge,
 }
 

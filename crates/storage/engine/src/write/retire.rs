@@ -7,6 +7,7 @@
 //! Once all the memtables below new images have been retired, a *fold* frees the records that those
 //! images cover. Their job has replaced the cached bases already.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewell_pages::{Damaged, LeafNo, PageTable};
@@ -35,7 +36,7 @@ pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error>
         };
         if images > folded && oldest.is_none_or(|(start, _)| start >= images) {
             folded = images;
-            Box::pin(for_each_leaf(&attachment, PageTable::fold, images)).await?;
+            Box::pin(for_each_leaf(&attachment, &[all_pages()], PageTable::fold, images)).await?;
         }
         match oldest.and_then(|(_, end)| end).filter(|&end| end <= reader.pages.flushed()) {
             None => woken.await,
@@ -84,27 +85,41 @@ async fn retire(attachment: &Attachment, end: Lsn) -> Result<(), Error> {
 
 /// Drops all of the tenant's cached pages, and the records that have been flushed.
 pub async fn shed_flushed(attachment: &Attachment) -> Result<(), Error> {
-    for_each_leaf(attachment, PageTable::shed, attachment.reader.pages.flushed()).await
+    for_each_leaf(attachment, &[all_pages()], PageTable::shed, attachment.reader.pages.flushed())
+        .await
 }
 
-/// Empties the table of a tenant that has no memtable, since the log up to `lsn` is about to pass it by.
-/// The table then takes no page until that log can be read.
-pub async fn forget_up_to(attachment: &Attachment, lsn: Lsn) -> Result<(), Error> {
+/// Removes the `changed` pages from the table of a tenant that has no memtable, since the log up to `lsn`
+/// is about to pass it by. The table then takes no new page until that log can be read.
+pub async fn forget_up_to(
+    attachment: &Attachment,
+    changed: &[RangeInclusive<PageNo>],
+    lsn: Lsn,
+) -> Result<(), Error> {
     let pages = &attachment.reader.pages;
     pages.raise_floor(lsn);
-    for_each_leaf(attachment, PageTable::forget, pages.flushed()).await
+    for_each_leaf(attachment, changed, PageTable::forget, pages.flushed()).await
+}
+
+fn all_pages() -> RangeInclusive<PageNo> {
+    PageNo(0)..=PageNo(u64::MAX)
 }
 
 async fn for_each_leaf(
     attachment: &Attachment,
+    ranges: &[RangeInclusive<PageNo>],
     free: fn(&PageTable, LeafNo, Lsn) -> Result<(), Damaged>,
     lsn: Lsn,
 ) -> Result<(), Error> {
     let pages = &attachment.reader.pages;
-    for (count, leaf) in (1_usize..).zip(pages.leaves(PageNo(0)..=PageNo(u64::MAX))) {
-        free(pages, leaf, lsn).map_err(|Damaged| attachment.abandon_as_damaged())?;
-        if count.is_multiple_of(LEAVES_PER_TURN) {
-            attachment.context.give_way().await;
+    let mut count = 0_usize;
+    for range in ranges {
+        for leaf in pages.leaves(range.clone()) {
+            free(pages, leaf, lsn).map_err(|Damaged| attachment.abandon_as_damaged())?;
+            count += 1;
+            if count.is_multiple_of(LEAVES_PER_TURN) {
+                attachment.context.give_way().await;
+            }
         }
     }
     Ok(())

@@ -112,6 +112,8 @@ pub struct RunWriter<'a> {
     /// bytes that it held when it was left to itself.
     finishing: VecDeque<(AbortOnDropHandle<Result<Uploaded, UploadError>>, u64)>,
     most_finishing: usize,
+    /// Whether the current layer is left to the commit, if it is small.
+    may_be_inline: bool,
     uploaded: Vec<Result<Uploaded, UploadError>>,
     waiting: Vec<(Staged, Upload)>,
     copies: Vec<Provisional>,
@@ -141,6 +143,7 @@ impl<'a> RunWriter<'a> {
             begun: Vec::new(),
             finishing: VecDeque::new(),
             most_finishing: 1,
+            may_be_inline: false,
             uploaded: Vec::new(),
             waiting: Vec::new(),
             copies: Vec::new(),
@@ -355,6 +358,12 @@ impl<'a> RunWriter<'a> {
         })
     }
 
+    /// As [`RunWriter::finish`], but a stratum of one small layer is left for its commit to carry.
+    pub async fn finish_inline(mut self, start: Lsn, end: Lsn) -> Result<Written, Unaccounted> {
+        self.may_be_inline = self.tiles.is_empty();
+        self.finish(start, end).await
+    }
+
     async fn end_layer(&mut self) {
         let Some(Current { first_page, writer, staging, mut upload }) =
             self.current.take().map(|it| *it)
@@ -380,6 +389,12 @@ impl<'a> RunWriter<'a> {
             }
         };
         self.tiles.push(Tile { first_page, layer: layer.clone() });
+        if self.may_be_inline
+            && layer.bytes == rest.len() as u64
+            && layer.bytes <= self.attachment.context.config.inline_layer_bytes
+        {
+            return self.uploaded.push(upload.into_inline(layer, vec![rest]));
+        }
         let held_bytes = upload.held_bytes() + rest.len() as u64;
         let room_bytes = self.memory_bytes.saturating_sub(held_bytes);
         self.finish_uploads(self.most_finishing - 1, room_bytes).await;

@@ -5,13 +5,16 @@ mod branch;
 mod full;
 mod repeated;
 
+use std::time::Duration;
+
+use tidewell_index::testing::Faults;
 use tidewell_types::{
     Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo, Part, Retention, TenantSettings,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, read, refusal};
-use crate::server::{HOUR, MINUTE, Server, Setup, simulate};
+use crate::server::{HOUR, MINUTE, Server, Setup, is_layer_read, is_layer_write, simulate};
 
 fn drop_of(first: u64, last: u64) -> (PageNo, Change<Vec<u8>>) {
     (PageNo(first), Change::Drop { last_page: PageNo(last) })
@@ -50,6 +53,37 @@ fn a_drop_hides_images_deltas_cached_bases_tails_and_the_memtable_and_later_reco
         server.wipe();
         checked.reattach(&server).await;
         checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_drop_takes_one_put_and_leaves_the_other_pages_in_the_cache() {
+    simulate(async {
+        let latency = Duration::from_millis(20);
+        let setup = Setup::manual().without_disk();
+        let mut server =
+            Server::new(Setup { faults: Faults { latency, ..Faults::default() }, ..setup });
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..640).await;
+        checked.check_at(checked.tip()).await;
+        checked.touch(0..640).await;
+        checked.flush().await;
+        checked.check_at(checked.tip()).await;
+
+        let (began, _uploads) = (Instant::now(), server.bucket.hold(is_layer_write));
+        checked.append(vec![vec![add_to(3), drop_of(130, 250), drop_of(600, 9000)]]).await;
+        assert!(began.elapsed() < 2 * latency, "it took {:?}", began.elapsed());
+        let (hits, downloads) =
+            (server.metric("page_cache_hits_total"), server.bucket.hold(is_layer_read));
+        for page in (64..128).chain(256..576) {
+            checked.try_check(PageNo(page), checked.tip()).await.unwrap();
+        }
+        assert_eq!(server.metric("page_cache_hits_total"), hits + 384);
+        downloads.release();
+        checked.check_at(checked.tip()).await;
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(checked.tip()).await;
     });
 }
 

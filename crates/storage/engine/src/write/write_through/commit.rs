@@ -1,7 +1,7 @@
 //! Joins the layers of an append's parts into one stratum, and commits that.
 //!
 //! The page table sees none of its records. So all earlier memtables are retired first, and the
-//! tenant's table is emptied before the commit.
+//! table forgets the changed pages before the commit.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,7 +24,7 @@ use crate::state::pending_append::{CheckedPart, PartUpload, UploadedPart};
 use crate::write::limits::full;
 use crate::write::retire::forget_up_to;
 
-const POLL: Duration = Duration::from_millis(10);
+const POLL: Duration = Duration::from_millis(1);
 /// Uploads are kept this long for their writer's next request, beside the time that it may take to arrive.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 const SLOWEST_BYTES_PER_SECOND: u64 = 8 << 10;
@@ -64,6 +64,7 @@ pub async fn collect_and_commit(
         mut stratum,
         uploaded,
         has_long_chain,
+        changed,
         is_undated,
         index_memory: _until_committed,
     } = all;
@@ -74,7 +75,7 @@ pub async fn collect_and_commit(
     if has_long_chain {
         uncut::cut_later(&attachment, &stratum);
     }
-    Box::pin(forget_up_to(&attachment, last.end.lsn)).await?;
+    Box::pin(forget_up_to(&attachment, &changed, last.end.lsn)).await?;
     attachment.changed_ranges.note_all(last.end.lsn);
 
     let metrics = &attachment.context.metrics;
@@ -110,7 +111,7 @@ async fn collect(
             next = uploads.recv() => next?,
             () = wait_for_silence(attachment, kept_for(&last)) => return None,
         };
-        let UploadedPart { stratum, uploaded, has_long_chain, index_memory, .. } =
+        let UploadedPart { stratum, uploaded, has_long_chain, changed, index_memory, .. } =
             upload.await.ok()??;
         tiles.extend(stratum.tiles().iter().map(|tile| Tile {
             first_page: tile.first_page.max(part.pages[0]),
@@ -120,6 +121,7 @@ async fn collect(
         dropped_pages += stratum.dropped_pages();
         all.index_memory.absorb(index_memory);
         all.uploaded.extend(uploaded);
+        all.changed.extend(changed);
         all.has_long_chain |= has_long_chain;
         (last, log_bytes) = (part, log_bytes + part.log_bytes);
     }
@@ -154,7 +156,7 @@ async fn wait_for_request(attachment: &Attachment, stratum: &Stratum, ended: &Ca
                 return begin_if_ready(attachment, log);
             }
         }
-        sleep(10 * POLL).await;
+        sleep(100 * POLL).await;
     }
 }
 

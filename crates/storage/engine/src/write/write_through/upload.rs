@@ -1,5 +1,6 @@
 //! Turns one part into layers in the store.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_index::UploadError;
 use tidewell_layer::Version;
-use tidewell_pages::LONG_CHAIN;
+use tidewell_pages::{LONG_CHAIN, LeafNo};
 use tidewell_types::{
     Error, LogRecord, Lsn, Mark, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack,
 };
@@ -30,6 +31,32 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(5);
 const ZEROS_BYTES: u64 = 8 << 20;
 /// What a layer takes in memory until its commit: its tile, the proof of its upload, and its name's claim.
 const UNCOMMITTED_LAYER_BYTES: u64 = 384;
+/// A whole append names its pages in up to this many ranges. Each part of an entry has one.
+const MAX_CHANGED_RANGES: usize = 4096;
+
+/// What the commit must know of the versions that have been written.
+#[derive(Default)]
+struct Summary {
+    has_long_chain: bool,
+    changed: Vec<RangeInclusive<PageNo>>,
+}
+
+impl Summary {
+    /// Pages must ascend. The page table forgets whole leaves, so those of one leaf share a range.
+    fn note_changed(&mut self, page: PageNo, max_ranges: usize) {
+        let is_full = self.changed.len() >= max_ranges;
+        match self.changed.last_mut() {
+            Some(last)
+                if is_full
+                    || last.end().0 + 1 == page.0
+                    || LeafNo::of(*last.end()) == LeafNo::of(page) =>
+            {
+                *last = *last.start()..=page;
+            }
+            _ => self.changed.push(page..=page),
+        }
+    }
+}
 
 /// The most that the upload of a part takes: the log itself, 4 bytes for each 14 to sort its records, and
 /// one layer's table and the extents on their way. Drops add their zeros, and the set of those that
@@ -56,36 +83,33 @@ pub async fn upload(
         let previous = Mark { lsn: start, digest: part.part.after };
         let sorted = SortedLog::of(context, previous, &entries, received_ms).await;
         loop {
-            let (Written { stratum, uploaded, .. }, has_long_chain) = match write(
-                &attachment,
-                &sorted,
-                start,
-                drops_start,
-                &part,
-                &layers,
-                &has_advanced,
-            )
-            .await
-            {
-                Ok((Ok(written), has_long_chain)) => (written, has_long_chain),
-                Ok((Err(why), _)) => {
-                    refuse(&attachment, &why);
-                    return None;
-                }
-                Err(error) => {
-                    _ = failure.set(attachment.explain(error).await);
-                    return None;
-                }
-            };
+            let (Written { stratum, uploaded, .. }, Summary { has_long_chain, changed }) =
+                match write(&attachment, &sorted, start, drops_start, &part, &layers, &has_advanced)
+                    .await
+                {
+                    Ok((Ok(written), summary)) => (written, summary),
+                    Ok((Err(why), _)) => {
+                        refuse(&attachment, &why);
+                        return None;
+                    }
+                    Err(error) => {
+                        _ = failure.set(attachment.explain(error).await);
+                        return None;
+                    }
+                };
             let is_undated = sorted.is_undated;
-            match uploaded.into_iter().collect() {
+            match uploaded.into_iter().collect::<Result<Vec<_>, _>>() {
                 Ok(uploaded) => {
-                    let bytes = stratum.tiles().len() as u64 * UNCOMMITTED_LAYER_BYTES;
+                    let inline = uploaded.iter().filter(|it| it.is_inline());
+                    let bytes = stratum.tiles().len() as u64 * UNCOMMITTED_LAYER_BYTES
+                        + inline.map(|it| it.layer().bytes).sum::<u64>()
+                        + size_of_val(&changed[..]) as u64;
                     let index_memory = context.index_memory.charge(bytes);
                     return Some(UploadedPart {
                         stratum,
                         uploaded,
                         has_long_chain,
+                        changed,
                         is_undated,
                         index_memory,
                     });
@@ -138,7 +162,6 @@ fn stand_aside(attachment: &Arc<Attachment>, start: Lsn, end: Lsn) {
     }));
 }
 
-/// Also tells whether the layers have a long chain.
 async fn write(
     attachment: &Attachment,
     sorted: &SortedLog<'_>,
@@ -147,7 +170,7 @@ async fn write(
     part: &CheckedPart,
     layers: &AtomicUsize,
     has_advanced: &AtomicBool,
-) -> Result<(Result<Written, Unaccounted>, bool), tidewell_cache::Error> {
+) -> Result<(Result<Written, Unaccounted>, Summary), tidewell_cache::Error> {
     let (context, mut packed) = (&attachment.context, Vec::new());
     let audit = Audit::of_log(part.tally);
     let mut output =
@@ -159,7 +182,8 @@ async fn write(
         context.give_way().await;
     }
     let (mut reached, mut turn_records, mut turn_bytes) = (None, 0, 0);
-    let (mut chain, mut has_long_chain) = (0u8, false);
+    let (mut chain, mut summary) = (0u8, Summary::default());
+    let is_whole = part.part.number == 0 && part.part.is_last;
     let stored = StoredPages::new(attachment, part.last_dropped.unwrap_or(PageNo(0)), drops_start);
     let (mut expansion, mut zeros) = (Expansion::new(sorted, sorted.records(), stored), Vec::new());
     pack(&context.redo.base_of(&[0; PAGE_BYTES]), &mut zeros);
@@ -172,13 +196,16 @@ async fn write(
             context.give_way().await;
         }
         // The first page stays in the first layer, which the commit moves up to it.
-        if reached.replace(page).is_some_and(|before| before != page) {
-            output.reach(page).await;
+        if reached != Some(page) {
+            if reached.replace(page).is_some() {
+                output.reach(page).await;
+            }
+            summary.note_changed(page, if is_whole { MAX_CHANGED_RANGES } else { 1 });
             chain = 0;
         }
         let is_base = is_dropped || context.redo.is_base(record);
         chain = if is_base { 0 } else { chain.saturating_add(1) };
-        has_long_chain |= chain >= LONG_CHAIN;
+        summary.has_long_chain |= chain >= LONG_CHAIN;
         let record = if is_dropped {
             output.dropped_pages += 1;
             Record::PackedBase(&zeros)
@@ -193,5 +220,9 @@ async fn write(
         output.add(Version { page, lsn, record }, origin);
         output.drain().await;
     }
-    Ok((output.finish(start, part.end.lsn).await, has_long_chain))
+    let written = match is_whole && part.last_dropped.is_some() {
+        true => output.finish_inline(start, part.end.lsn).await,
+        false => output.finish(start, part.end.lsn).await,
+    };
+    Ok((written, summary))
 }
