@@ -230,6 +230,6 @@ entry in parts again, and three set every clock back, so about one change of the
 expected to miss one. Drawing those cases more often would have changed what every seed does. The test
 now runs further seeds, up to 800, for as long as a case is missing.
 
-`testing/ported/commits_lists_a_millisecond_twice.py` replaces a script that did not follow the
+`testing/regressions/commits_lists_a_millisecond_twice.py` replaces a script that did not follow the
 redirect of a creation. It has the same trigger and verdict, shows the bug at `152a20a0`, and holds at
 `8d370087`.

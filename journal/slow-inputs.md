@@ -190,7 +190,7 @@ The two variants ran in turns from one optimised debug build, at a niceness of -
 
 So that is the likely cure for reads, and yet it was not kept. It moves all downloads for readers, which can fill the link, to the read threads' priority, and we have not measured what that does to a large server or to its recovery from overloads.
 The second pool can double the idle connections to the store, which the budgets for memory and descriptors do not allow for. And requests for a tenant's state stay on the background threads, where one took 73 ms in the first variant.
-`known-issues/load/long_chains_delay.py` repeats the shape, and is expected to fail. It has passed once, with a longest delay of 50 ms in 28 runs,
+`known-issues/long_chains_delay.py` repeats the shape, and is expected to fail. It has passed once, with a longest delay of 50 ms in 28 runs,
 which is at the limit and shows no cure.
 
 ## Under faults

@@ -23,4 +23,4 @@ crash, resent log cannot be told from new, so each index would have to promise l
 
 ## The test
 
-`testing/known-issues/space/moved_tenant_is_not_full_at_its_limit.py` is expected to fail.
+`testing/known-issues/moved_tenant_is_not_full_at_its_limit.py` is expected to fail.

@@ -63,7 +63,7 @@ Memory peaked at 446 to 450 MB. In one run that last phase was continued for 80 
 
 `memory-500.toml` still fails, and the four cores are busy throughout. The burst is 1,400 MB of log, and the one thread for ingest takes at most about 75 MB/s of it.
 So the backlog lasts for 13 to 25 s after the burst. Images for the eight large tenants then take 16 s of a core, while deep reads take two of the four.
-Passing seems to need cheaper ingest and compaction of small records. `known-issues/load/slow_recovery.py` shows it.
+Passing seems to need cheaper ingest and compaction of small records. `known-issues/slow_recovery.py` shows it.
 
 A read that waits for the disk also keeps its tenant's flushed memtables. Under deep reads these still take 30 to 70 MB, which we take to be the reason.
 

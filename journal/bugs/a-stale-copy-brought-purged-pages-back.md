@@ -22,7 +22,7 @@ the name is attached and purged again. See [the design](../exact-purges.md).
 
 `a_purged_tenants_layer_is_removed_however_often_it_is_put_back` (`promises`), and
 `a_tombstone_needs_a_purge_only_while_a_purged_tenants_pages_are_back` (`remote`).
-`testing/ported/purged_pages_come_back.py` is the script that found it, with a short `--scan-seconds`.
+`testing/regressions/purged_pages_come_back.py` is the script that found it, with a short `--scan-seconds`.
 
 ## What it cost
 

@@ -22,7 +22,7 @@ every layer that its inherited deltas touch, even for a small drop.
 
 ## The test
 
-`testing/known-issues/space/unwritten_branch_never_frees_dropped_pages.py` is expected to fail.
+`testing/known-issues/unwritten_branch_never_frees_dropped_pages.py` is expected to fail.
 
 ## A fix that was undone
 

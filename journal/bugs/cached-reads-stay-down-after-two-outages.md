@@ -30,7 +30,7 @@ needs little more than the lease that has lapsed.
 
 ## The test
 
-`cached_reads_stay_down.py` in `testing/known-issues/requests/` is expected to fail. The proof is
+`cached_reads_stay_down.py` in `testing/known-issues/` is expected to fail. The proof is
 `with_records_that_may_be_old_every_rightful_owner_has_a_replaced_twin`.
 
 ## What it cost

@@ -26,5 +26,5 @@ list. Keeping drops out of merges would leave the case of one append.
 
 ## The test
 
-`testing/known-issues/rates/dropped_space_outlasts_the_horizon.py`, also with `--one-append`, is
+`testing/known-issues/dropped_space_outlasts_the_horizon.py`, also with `--one-append`, is
 expected to fail.

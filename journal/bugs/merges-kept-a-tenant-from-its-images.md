@@ -31,7 +31,7 @@ merge again at once, without ever yielding. Three of the 160 seeds of the suite'
 ## What remains
 
 With this fix and [those for a small server](a-small-server-stayed-collapsed.md), `surge.toml`, `busy-cores.toml` and `busy-disk.toml` recovered in one run each.
-`disk.toml` and `store-down.toml` [did not](../measurements-before-tails.md#recovery-from-overloads), and `known-issues/load/stays_behind.py` shows that. Nothing has been tried for those two yet.
+`disk.toml` and `store-down.toml` [did not](../measurements-before-tails.md#recovery-from-overloads), and `known-issues/stays_behind.py` shows that. Nothing has been tried for those two yet.
 
 ## What it cost
 

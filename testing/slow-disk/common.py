@@ -1,4 +1,4 @@
-"""What the scripts of this folder share, on top of testing/known-issues/disk/diskrig.py.
+"""What the scripts of this folder share, on top of diskrig.py.
 
 A script takes some 20 ports from FIRST_PORT, or else any that are free. Its mounts are private.
 """
@@ -15,7 +15,7 @@ import traceback
 
 sys.dont_write_bytecode = True
 TESTING = os.environ.get("TIDEWELL_SRC", os.getcwd()) + "/testing"
-sys.path += [f"{TESTING}/known-issues/disk", f"{TESTING}/promise-check"]
+sys.path += [f"{TESTING}/promise-check"]
 os.environ["TIDEWELL_TEST_PORT"] = os.environ.get("FIRST_PORT", "0")
 rig = importlib.import_module("diskrig")
 # The rig's own hashes are pure Python, and too slow for tens of megabytes.

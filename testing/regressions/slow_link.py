@@ -7,11 +7,12 @@ import time
 
 
 class SlowLink:
-    def __init__(self, port, target, bytes_per_second):
+    def __init__(self, target, bytes_per_second):
         self.target, self.rate, self.sent = target, bytes_per_second, 0
         self.lock, self.free_at = threading.Lock(), 0
-        self.url = f"http://127.0.0.1:{port}"
-        self.listener = socket.create_server(("127.0.0.1", port), backlog=1024)
+        self.listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
+        self.port = self.listener.getsockname()[1]
+        self.url = f"http://127.0.0.1:{self.port}"
         # With large buffers, a request that was given up would still arrive whole.
         self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
         self.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)

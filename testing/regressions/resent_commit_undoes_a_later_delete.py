@@ -12,12 +12,13 @@ import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from sql_rig import cluster, main
+from scenario import CONTROL, cluster, finish, load_extension
 
 ROUNDS = 20
 
 
 def writer(uri, pipe):
+    load_extension()
     connection = None
     while sql := pipe.recv():
         try:
@@ -36,8 +37,8 @@ def restart(server):
     server.wait_until_ready()
 
 
-def check(is_control):
-    with cluster(servers=1) as run, ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+def check() -> tuple[bool, str]:
+    with cluster("--flush-seconds", "6") as run, ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
         other, [server] = run.connect("shop"), run.servers
         other.execute("CREATE TABLE sessions(id)")
         context = multiprocessing.get_context("spawn")
@@ -56,7 +57,7 @@ def check(is_control):
             select = f"SELECT * FROM sessions WHERE id = {n}"
             assert ask(f"INSERT INTO sessions VALUES ({n})") == []
             with server.busy:
-                server.terminate() if is_control else server.kill()
+                server.terminate() if CONTROL else server.kill()
                 started = pool.submit(restart, server)
                 delete = f"DELETE FROM sessions WHERE id = {n}"
                 try:
@@ -70,4 +71,4 @@ def check(is_control):
 
 
 if __name__ == "__main__":
-    main(check)
+    finish(check)

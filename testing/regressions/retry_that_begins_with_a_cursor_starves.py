@@ -10,7 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from sql_rig import cluster, main
+from scenario import CONTROL, cluster, finish, load_extension
 
 SECONDS = 20
 ROUNDS = 10
@@ -21,8 +21,9 @@ def write_until(stop, connection):
         connection.execute("INSERT INTO visits VALUES (1)")
 
 
-def check(is_control):
-    with cluster(servers=1) as run, ThreadPoolExecutor() as pool:
+def check() -> tuple[bool, str]:
+    with cluster("--flush-seconds", "6") as run, ThreadPoolExecutor() as pool:
+        load_extension()
         db = sqlite3.connect(run.uri("shop"), uri=True)
         db.executescript("CREATE TABLE visits(x); CREATE TABLE jobs(runs); INSERT INTO jobs VALUES (0), (0), (0)")
         stop = threading.Event()
@@ -35,7 +36,7 @@ def check(is_control):
                 tries += 1
                 jobs = db.cursor()
                 try:
-                    if is_control:
+                    if CONTROL:
                         db.execute("BEGIN")
                     for job in jobs.execute("SELECT rowid FROM jobs"):
                         db.execute("UPDATE jobs SET runs = runs + 1 WHERE rowid = ?", job)
@@ -52,4 +53,4 @@ def check(is_control):
         return tries > 10 * max(commits, 1), f"{commits} of {tries} tries committed, each retried at once"
 
 
-main(check)
+finish(check)

@@ -5,23 +5,22 @@ Two entries have the same time, and a flush lies between them. With --control no
 
 import time
 
-from common import CONTROL, cluster, finish, must
+from scenario import CONTROL, Tenant, cluster, finish
 
 
-def main():
-    with cluster(10300) as run:
-        must(run, "PUT", "shop")
-        unix_ms = int(time.time() * 1000)
+def check() -> tuple[bool, str]:
+    with cluster() as run:
+        shop, unix_ms = Tenant(run, "shop"), int(time.time() * 1000)
         change = {"page": 0, "kind": "add", "offset": 0, "value": 1}
         for lsn in 1, 2:
             entry = {"lsn": lsn, "unix_ms": unix_ms, "changes": [change]}
-            must(run, "POST", "shop/log", {"prev_lsn": lsn - 1, "entries": [entry]})
+            shop.must("POST", "/log", {"prev_lsn": lsn - 1, "entries": [entry]})
             if lsn == 2 or not CONTROL:
-                must(run, "POST", "shop/flush")
-        answer = must(run, "GET", "shop/commits")
+                shop.must("POST", "/flush")
+        answer = shop.must("GET", "/commits")
         commits = answer["commits"] if isinstance(answer, dict) else answer
         listed = [each["lsn"] for each in commits if each["lsn"]]
         return listed != [2], f"the entries listed for one millisecond are {listed}"
 
 
-finish(main)
+finish(check)

@@ -5,12 +5,14 @@ below that horizon. With --control its clock runs on during the pause. Needs lib
 """
 
 import glob
+import signal
 import time
 
-from common import *
+from directed_rig import until
+from scenario import CONTROL, Cluster, Tenant, cluster, finish
 
 
-def fake_clock(run):
+def fake_clock(run: Cluster) -> None:
     run.set_clock(run.servers[0], "+0")
     run.servers[0].env |= {
         "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
@@ -20,17 +22,17 @@ def fake_clock(run):
     }
 
 
-def main():
-    with cluster(12800, prepare=fake_clock) as run:
+def check() -> tuple[bool, str]:
+    with cluster(servers=2, prepare=fake_clock) as run:
         old, server = Tenant(run, "shop"), run.servers[0]
         old.fill(2), old.read(0)
         began = time.monotonic()
         server.signal(signal.SIGSTOP)
         run.cuts.append([["c0", "s0"], ["s0", "c0"], ["s0", "store"]]), run.wire()
         assert until(30, lambda: (old.owner() or [0])[0] == 1)
-        new = reopen(run, "shop")
+        new = Tenant.open(run, "shop")
         assert new.write([0], 1) == new.flush() == "ok"
-        must(run, "POST", "shop/horizon", {"lsn": 20})
+        new.must("POST", "/horizon", {"lsn": 20})
         time.sleep(2)
         CONTROL or run.set_clock(server, f"-{time.monotonic() - began - 0.02:.3f}")
         server.signal(signal.SIGCONT)
@@ -41,4 +43,4 @@ def main():
         )
 
 
-finish(main)
+finish(check)

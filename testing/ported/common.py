@@ -1,1 +1,0 @@
-../known-issues/record/common.py
