@@ -20,6 +20,9 @@ The index goes through `Store::upload` too, and a failed condition of either att
 of its bytes also restarts its deadline, but a socket's buffer can take most of so small a body at once.
 All 80 were then durable after 101 s and 198 MiB, so retries still take two thirds of the link.
 
+That was too narrow a margin. When the script began to run in CI, one run took 122 s, and in another only 3 were durable after 144 s.
+Only retries of 1 MiB or more waited for their turn. Now all of over 256 KiB do.
+
 ## The tests
 
 `small_commits_on_a_slow_link_are_not_saved.py` and `a_commit_that_misses_its_deadline`.

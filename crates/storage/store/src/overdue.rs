@@ -2,7 +2,7 @@
 //!
 //! A deadline cannot tell an upload that has vanished from one that shares a slow link. The retries
 //! are for the first case. In the second, they only take the link from the attempts that they repeat.
-//! So large ones together go at the slowest rate that deadlines allow for. An attempt that a later one
+//! So those of several slices together go at the slowest rate that deadlines allow for. An attempt that a later one
 //! of its size has overtaken is not held up by the link, and is repeated at once.
 
 use std::collections::BTreeMap;
@@ -17,9 +17,7 @@ use crate::bucket::Failure;
 use crate::client::Store;
 use crate::link::{Request, SHARES, share_of};
 use crate::options::StoreOptions;
-
-/// Smaller writes are repeated without waiting.
-const LARGE_BYTES: u64 = 1 << 20;
+use crate::payload::SLICE_BYTES;
 
 /// What the uploads of one process share.
 pub(crate) struct Overdue {
@@ -43,7 +41,7 @@ impl Overdue {
     }
 
     fn note_success(&self, bytes: u64, began: Instant) {
-        if bytes >= LARGE_BYTES {
+        if bytes > SLICE_BYTES as u64 {
             self.newest_success.send_modify(|by_size| {
                 let newest = by_size.entry(bytes.ilog2()).or_insert(began);
                 *newest = began.max(*newest);
@@ -53,7 +51,7 @@ impl Overdue {
 
     /// Returns when the attempt that `began` then may be repeated.
     async fn turn(&self, options: &StoreOptions, request: Request<'_>, began: Instant) {
-        if request.bytes < LARGE_BYTES {
+        if request.bytes <= SLICE_BYTES as u64 {
             return;
         }
         let mut successes = self.newest_success.subscribe();
