@@ -9,6 +9,7 @@ use memchr::memmem;
 use tidewell_index::keys::{CHUNK_SUFFIX, INDEXES, OBJECTS};
 use tidewell_index::testing::TestBucket;
 use tidewell_layer::Namespace;
+use tidewell_store::without_era;
 use tidewell_types::{Generation, TenantName};
 
 use crate::{disk, layer, parts};
@@ -43,11 +44,13 @@ pub fn plant(input: &[u8]) -> Arc<TestBucket> {
     bucket
 }
 
-/// The inverse of [`plant`]. It leaves out what belongs to no tenant, such as the label.
+/// The inverse of [`plant`]. It leaves out what belongs to no tenant, such as the label, and the
+/// ids that end the keys.
 pub fn dump(bucket: &TestBucket) -> Vec<u8> {
     let content = |key: String| (key.clone(), unseal(&key, &bucket.object(&key).unwrap()));
     let is_tenants = |key: &String| key.split('/').nth(1) == Some(tenant().as_str());
-    let mut objects: Vec<_> = bucket.keys().into_iter().filter(is_tenants).map(content).collect();
+    let keys = bucket.keys().into_iter().map(|key| without_era(&key).to_owned());
+    let mut objects: Vec<_> = keys.filter(is_tenants).map(content).collect();
     let chunks = objects.iter().filter(|(key, _)| key.ends_with(CHUNK_SUFFIX));
     let checksums: Vec<_> = chunks.map(|(_, content)| checksum(content)).collect();
     for (_, root) in objects.iter_mut().filter(|(key, _)| key.starts_with(INDEXES)) {

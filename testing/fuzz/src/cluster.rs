@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use tidewell_auth::serving::{AccessConfig, ServerKeys};
 use tidewell_auth::{Scope, Token};
 use tidewell_controller::{
-    Lease, Policy, Port, Records, RevocationReader, Standing, Storage, StorageError, Timing,
+    LeaderLease, Policy, Port, Records, RevocationReader, Standing, Storage, StorageError, Timing,
 };
 use tidewell_index::testing::TestBucket;
-use tidewell_index::upgrade;
+use tidewell_index::{init_label, upgrade};
 use tidewell_net::Network;
 use tidewell_protocol::control::{REGISTER_PATH, Revocations};
 use tidewell_server::{Config, Environment, Threads};
@@ -32,6 +32,8 @@ use crate::{bucket, parts, paused, token};
 pub const CONTROLLER: &str = "127.0.0.1:1";
 pub const SERVER: &str = "127.0.0.1:2";
 pub const BINARY: &str = "127.0.0.1:3";
+/// A part of an input, which says that version 0.2.0 or an earlier one made its cluster.
+pub const UPGRADED: &[u8] = b"upgraded";
 const BOOT: u64 = 7;
 /// In a request, these stand for the cluster's id and the server's session, which are random.
 const PLACEHOLDER_ID: ClusterId = ClusterId(7);
@@ -77,7 +79,7 @@ pub fn with_cluster<T>(state: &[u8], work: impl AsyncFnOnce(&Cluster) -> T) -> T
 impl Cluster {
     async fn start(state: &[u8]) -> Cluster {
         let (bucket, disk) = (bucket::plant(state), Disk::plant(state));
-        let id = label(&bucket).await;
+        let id = label(&bucket, parts::split(state).any(|part| part == UPGRADED)).await;
         let clock = bucket.options().wall_clock;
         let cluster = Cluster { network: Loopback::default(), id, bucket, disk };
         let network = Network::simulated(Arc::new(cluster.network.clone()));
@@ -187,13 +189,22 @@ fn names_a_backup(path: &str, body: &[u8]) -> bool {
     has("\\u") || has("backup") || has("s3:") && path != REGISTER_PATH
 }
 
-/// Gives the bucket a new label in the place of any that the input had. An upgrade's begins no era, so
-/// the input's plain keys count.
-async fn label(bucket: &TestBucket) -> ClusterId {
+/// Gives the bucket a new label in the place of any that the input had.
+///
+/// The input's plain keys become those of the new cluster's era, and keys with any id are a stranger's.
+/// An input with the part [`UPGRADED`] gets an upgrade's label, which begins no era.
+async fn label(bucket: &TestBucket, is_upgraded: bool) -> ClusterId {
     let empty = TestBucket::new(1);
-    let label = upgrade(&empty.store(), URL, None, |_, _| {}).await.unwrap().label;
-    bucket.keys().iter().filter(|key| key.starts_with("label/")).for_each(|key| bucket.lose(key));
+    let label = match is_upgraded {
+        true => upgrade(&empty.store(), URL, None, |_, _| {}).await.unwrap().label,
+        false => init_label(&empty.store(), URL, None).await.unwrap().0,
+    };
+    let is_labels = |key: &str| key.starts_with("label/") || key.starts_with("eras/");
+    let planted = bucket.take_all();
     empty.keys().iter().for_each(|key| bucket.plant(key, empty.object(key).unwrap()));
+    for (key, body) in planted.into_iter().filter(|(key, _)| !is_labels(key)) {
+        bucket.plant(&key, body);
+    }
     label.id
 }
 
@@ -204,7 +215,7 @@ struct NeverRestarts(Arc<Mutex<Vec<Revocation>>>);
 #[async_trait]
 impl Storage for NeverRestarts {
     async fn campaign(&mut self, _: &str) -> Result<Standing, StorageError> {
-        Ok(Standing::Leader(Lease::ENDLESS))
+        Ok(Standing::Leader(LeaderLease::ENDLESS))
     }
 
     async fn resign(&mut self) {}

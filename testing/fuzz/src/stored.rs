@@ -5,8 +5,8 @@
 
 use tidewell_protocol::http::TenantState;
 
-use crate::Target;
-use crate::cluster::{CONTROLLER, Cluster, PATIENCE, SERVER, with_cluster};
+use crate::cluster::{CONTROLLER, Cluster, PATIENCE, SERVER, UPGRADED, with_cluster};
+use crate::{Target, parts};
 
 pub const STORED: Target = Target {
     name: "stored",
@@ -51,8 +51,9 @@ fn log(after: u64) -> String {
     format!(r#"{{"prev_lsn":{after},"entries":[{{"lsn":{lsn},"changes":[{changes}]}}]}}"#)
 }
 
-/// The state, without the disk and with it, after an append and one of `steps`, for each of them.
-fn seeds(steps: &[&str]) -> [Vec<u8>; 2] {
+/// The state after an append and one of `steps`, for each of them: without the disk, with it, and as
+/// an upgraded cluster's.
+fn seeds(steps: &[&str]) -> [Vec<u8>; 3] {
     with_cluster(&[], async |cluster| {
         let ask = async |line: &str, body: &str| cluster.ask(SERVER, line, body).await.unwrap();
         cluster.ask(CONTROLLER, "PUT /v1/tenants/t", "").await.unwrap();
@@ -64,6 +65,7 @@ fn seeds(steps: &[&str]) -> [Vec<u8>; 2] {
             }
         }
         ask("POST /v1/internal/publish-heat", r#"{"tenant":"t"}"#).await;
-        [false, true].map(|with_disk| cluster.dump(with_disk))
+        let bucket = cluster.dump(false);
+        [parts::join([UPGRADED, &bucket]), bucket, cluster.dump(true)]
     })
 }

@@ -214,6 +214,12 @@ impl TestBucket {
         self.shared.contents.lock().objects.remove(&key);
     }
 
+    /// Empties the bucket, and returns its objects under their stored keys.
+    pub fn take_all(&self) -> Vec<(String, Bytes)> {
+        let objects = std::mem::take(&mut self.shared.contents.lock().objects);
+        objects.into_iter().map(|(key, (_, body))| (key, body)).collect()
+    }
+
     /// From now on, refuses to delete these keys and no others.
     pub fn lock(&self, keys: &[&str]) {
         self.shared.contents.lock().locked = keys.iter().map(|&key| key.to_owned()).collect();
