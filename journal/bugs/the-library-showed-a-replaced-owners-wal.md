@@ -55,7 +55,9 @@ commits after each registration, and otherwise answers from memory.
 
 If the leader changes during an outage of the store, other clients' undurable WAL stays hidden until the outage ends.
 
-A lone controller that has been replaced while it runs still confirms its own owners. Only the first option would help its
-clients, and [no rule](two-lone-controllers-both-lead.md) can tell that case from an outage. Assumption G excludes it, and now says so.
+**One case is open.** A lone controller that has been replaced while it runs still confirms its own owners, and
+[no rule](two-lone-controllers-both-lead.md) can tell that from an outage of the store. The first option would close it. So would a lone
+controller that confirms routes only while its last listing of the claims is fresh, and fails nothing over until a predecessor's has
+aged. Either hides other clients' undurable WAL in every outage of the store. Neither has been built.
 
 The tests are `undurable_wal_is_shown_only_if_its_owner_passes_a_head_check` and `an_owner_whose_lease_a_new_leader_renews`.

@@ -19,8 +19,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::http::{Call, Http};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a controller that seems to be down is tried, and how long it then has to answer.
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Controllers {

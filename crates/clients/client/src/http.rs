@@ -10,13 +10,12 @@ use reqwest::{Method, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_auth::{Credentials, Token};
-use tidewell_net::{HttpOptions, Network};
+use tidewell_net::{HttpOptions, MOST_REDIRECTS, Network};
 use tidewell_protocol::http::ErrorBody;
 use tidewell_types::{Error, TenantName};
 use tokio::sync::Semaphore;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_REDIRECTS: usize = 4;
 /// Each call in flight takes a socket, and there may be more sessions than file descriptors.
 const SESSION_CALLS_AT_ONCE: usize = 64;
 
@@ -110,7 +109,7 @@ impl Http {
     pub async fn send<T: DeserializeOwned>(&self, call: &Call, url: Url) -> Result<T, Error> {
         let origin = url.origin();
         let mut response = self.request(call, url).await?;
-        for _ in 0..MAX_REDIRECTS {
+        for _ in 0..MOST_REDIRECTS {
             let next = tidewell_net::Http::redirection(&response);
             let Some(next) = next.filter(|next| next.origin() == origin) else { break };
             response = self.request(call, next).await?;
@@ -131,7 +130,7 @@ impl Http {
     ) -> Result<T, Error> {
         let first = asked.lock().clone();
         let mut response = self.request(call, first).await?;
-        for _ in 0..MAX_REDIRECTS {
+        for _ in 0..MOST_REDIRECTS {
             let Some(next) = tidewell_net::Http::redirection(&response) else { break };
             asked.lock().clone_from(&next);
             response = self.request(call, next).await?;

@@ -5,22 +5,18 @@
 //! WAL that is not durable is then vouched for by the bucket.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_protocol::wire::{Marks, Operation};
-use tidewell_types::{Error, ErrorCode, Generation, Lsn};
+use tidewell_types::{Error, Generation, Lsn};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::controllers::{CHECK_INTERVAL, CHECK_TIMEOUT};
 use crate::router::Router;
 use crate::routes::{Owner, Whereabouts};
 use crate::tenant::{SLOW_CALL, Setback, Tenant, Timing};
 use crate::writer::ask_for_marks;
-
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
-/// Checks are skipped for about this long after a controller is back.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What [`Tenant::check_route`] has done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +55,7 @@ impl CircuitBreaker {
         }
         let task = tokio::spawn(async move {
             while ask_promptly(&router, &tenant).await.is_err_and(|it| it.code.is_retryable()) {
-                sleep(PROBE_INTERVAL).await;
+                sleep(CHECK_INTERVAL).await;
             }
         });
         *probe = Some(Probe { task: AbortOnDropHandle::new(task), down_from });
@@ -158,12 +154,7 @@ impl Tenant {
         is_route_confirmed: bool,
         timing: Timing,
     ) -> Result<(), Setback> {
-        match ask_for_marks(self, owner, Operation::CheckOwner { is_route_confirmed }, timing).await
-        {
-            // A server from before 0.3.0 does not know the request.
-            Ok(_) | Err(Setback::Refused(Error { code: ErrorCode::Invalid, .. }, _)) => {}
-            Err(setback) => return Err(setback),
-        }
+        ask_for_marks(self, owner, Operation::CheckOwner { is_route_confirmed }, timing).await?;
         Ok(self.accept(owner, generation)?)
     }
 

@@ -225,8 +225,9 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
         shop.tenant.read_page(start, PageNo(0)).await.unwrap();
         assert_eq!(durable(&shop.state().await), shop.tip);
         assert_eq!(shop.tenant.route().await.unwrap().server, ServerId(0));
-        let tip = shop.append(10).await;
-        assert_eq!(ingested(&shop.state().await), tip);
+        // Only the store or a confirmed route could show that no successor has this LSN.
+        shop.append(10).await;
+        assert!(refusal(shop.tenant.with_deadline(A_MOMENT).state().await).is_retryable());
     };
     tokio::select! {
         biased;
@@ -235,6 +236,7 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
     }
     rig.store().set_faults(&Default::default()).await.unwrap();
     assert_eq!(refusal(asking.await), ErrorCode::NoSuchTenant);
+    assert_eq!(ingested(&shop.state().await), shop.tip);
     let stranger = rig.new_client().tenant(shop.tenant.name());
     assert_eq!(stranger.route().await.unwrap().server, ServerId(0));
     shop.assert_exact().await;
