@@ -643,7 +643,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A token opened an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)
 - [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
 - [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)
-- [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md) (open)
+- [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md)
 - [The lists failed while a controller of an earlier version led](lists-failed-under-an-earlier-leader.md) (it needs an old program)
 - [The Python client broke four rules of the protocol](python-broke-four-rules.md)
 - [The Python client returned another caller's page](python-returned-another-callers-page.md)

@@ -1,7 +1,5 @@
 # A forced deletion is slow if many indexes are damaged
 
-This bug is open, and no fix has been tried.
-
 ## Who found it
 
 A rerun of an earlier independent test of large tenants, by a model.
@@ -12,12 +10,12 @@ A tenant had 163,840 layers from 80 flushes, all of its index objects were damag
 200 ms for each request. A forced deletion was still `unavailable` after 106 s, against a success after
 11 s at `152a20a0`. It did end, since the creation that followed succeeded.
 
-## The likely cause
+## The cause, and the fix
 
 This comes from reading. To [spare the name's earlier tenants](force-keeps-the-wrong-states.md),
-`salvage_kept_states` calls `find_newest_undamaged`, which reads the indexes one after another until one
-is whole. Reading several at once, and judging them in order, would keep that rule.
+`salvage_kept_states` calls `find_newest_undamaged`, which read the indexes one after another until one
+was whole. It now reads 16 at once, and judges them in order. The large tenant above was not timed again.
 
 ## The test
 
-There is none yet.
+`the_search_for_an_undamaged_index_reads_many_at_once`.

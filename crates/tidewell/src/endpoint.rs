@@ -4,14 +4,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidewell_index::{Membership, add_endpoint, read_label, remove_endpoint, reset_endpoints};
-use tidewell_store::{S3Bucket, Store};
+use tidewell_store::{ENDPOINT_VARIABLES, S3Bucket, Store};
 use tidewell_types::ClusterId;
 
 use crate::bucket_args::{BucketArgs, store_options};
 use crate::output::{Format, doing};
 
-/// Every variable from which the S3 client takes its endpoint.
-const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"];
 const REGION_VARIABLES: [&str; 2] = ["AWS_REGION", "AWS_DEFAULT_REGION"];
 
 #[derive(clap::Args)]

@@ -19,7 +19,8 @@ use crate::http_crc::{CrcError, ECHO_CRC, HEAD_CRC, RequestCrcs, Rewritable};
 use crate::names::{FailingHosts, ShufflingResolver};
 use crate::simulated::Exchange;
 
-const MOST_REDIRECTS: usize = 4;
+/// How many redirects a request follows.
+pub const MOST_REDIRECTS: usize = 4;
 /// How often in a row a request must arrive with the same changes, for them to count as a proxy's.
 const EQUAL_ECHOES: usize = 3;
 

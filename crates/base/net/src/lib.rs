@@ -17,7 +17,7 @@ mod stream;
 mod tls;
 mod write_timeout;
 
-pub use self::http::{Http, HttpError, HttpOptions};
+pub use self::http::{Http, HttpError, HttpOptions, MOST_REDIRECTS};
 pub use causes::{causes, describe, excerpt, is_about_dates, is_tls_mismatch};
 pub use listener::Listener;
 pub use names::{FailingHosts, ShufflingResolver};

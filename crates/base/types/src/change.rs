@@ -5,9 +5,8 @@ use bytes::Bytes;
 use crate::{Cursor, InvalidRecord, PAGE_BYTES, Page, PageNo, Redo};
 
 /// The byte that precedes the page in the record of an image.
-pub const IMAGE_KIND: u8 = IMAGE;
+pub const IMAGE_KIND: u8 = 0;
 
-const IMAGE: u8 = 0;
 const PATCH: u8 = 1;
 const ADD: u8 = 2;
 const SHIFT: u8 = 3;
@@ -108,7 +107,7 @@ impl<D: AsRef<[u8]>> Change<D> {
             out.extend_from_slice(payload);
         };
         match self {
-            Change::Image { data } => put(IMAGE, None, data.as_ref()),
+            Change::Image { data } => put(IMAGE_KIND, None, data.as_ref()),
             Change::Patch { offset, data } => put(PATCH, Some(offset), data.as_ref()),
             Change::Add { offset, value } => put(ADD, Some(offset), &value.to_le_bytes()),
             Change::Shift { offset, data } => put(SHIFT, Some(offset), data.as_ref()),
@@ -131,7 +130,7 @@ impl<'a> Change<&'a [u8]> {
         let short = |_| InvalidRecord("its record is too short");
         let mut fields = Cursor::new(record);
         let change = match fields.u8().map_err(short)? {
-            IMAGE => Change::Image { data: fields.rest() },
+            IMAGE_KIND => Change::Image { data: fields.rest() },
             PATCH => Change::Patch { offset: fields.u16().map_err(short)?, data: fields.rest() },
             SHIFT => Change::Shift { offset: fields.u16().map_err(short)?, data: fields.rest() },
             ADD => {
@@ -161,7 +160,7 @@ impl Redo for SyntheticRedo {
     }
 
     fn is_base(&self, record: &[u8]) -> bool {
-        record.first() == Some(&IMAGE)
+        record.first() == Some(&IMAGE_KIND)
     }
 
     fn apply(&self, record: &[u8], page: &mut Page) -> Result<(), InvalidRecord> {

@@ -5,7 +5,6 @@
 //! dies, the next attach of the name cancels the branch, and a sweep then drops the borrower.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewell_protocol::control::{LEND_PATH, LOCATE_PATH, Lend, Locate};
 use tidewell_protocol::http::{Branch, BranchSource, CreationQuery, Point, Route, TenantState};
@@ -13,9 +12,8 @@ use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Receipt, TenantN
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lifecycle::{Created, Lifecycle};
+use crate::servers::RETRY_PAUSE;
 use crate::tenant::{Event, JobId, Request};
-
-const RETRY: Duration = Duration::from_millis(50);
 
 impl Lifecycle {
     /// Answers once the branch's index is in the store and its owner serves it. A repeat succeeds if
@@ -98,7 +96,7 @@ impl Lifecycle {
         tokio::spawn(async move {
             let arrange = async {
                 while !matches!(lifecycle.arrange_loan(&name, job, &source).await, Ok(false)) {
-                    sleep(RETRY).await;
+                    sleep(RETRY_PAUSE).await;
                 }
             };
             lifecycle.ledger.until_closed(arrange).await
@@ -166,7 +164,7 @@ impl Lifecycle {
                 |_| Error::unavailable(format!("the owner of {name} did not answer in time"));
             match answer.map_err(late)? {
                 Err(why) if why.code.is_retryable() && Instant::now() < deadline => {
-                    sleep(RETRY).await
+                    sleep(RETRY_PAUSE).await
                 }
                 answer => return answer,
             }

@@ -18,7 +18,7 @@ use crate::api::{Api, Registrations, router};
 use crate::claimant::Claimant;
 use crate::config::Policy;
 use crate::front::{REPLACED, Role};
-use crate::lease::Lease;
+use crate::lease::LeaderLease;
 use crate::ledger::Ledger;
 use crate::lifecycle::Lifecycle;
 use crate::lookup::Lookups;
@@ -29,7 +29,7 @@ use crate::reconciler::Reconciler;
 use crate::revoker::Revoker;
 use crate::servers::Servers;
 use crate::storage::{Standing, Storage, StorageError};
-use crate::succession::Succession;
+use crate::succession::LeadershipTransfer;
 
 const CAMPAIGN_PAUSE: Duration = Duration::from_millis(100);
 const LEADER_PROBE_LIMIT: Duration = Duration::from_millis(250);
@@ -40,7 +40,7 @@ pub(crate) struct Candidate {
     pub(crate) url: String,
     pub(crate) policy: Policy,
     pub(crate) servers: Servers,
-    pub(crate) succession: Succession,
+    pub(crate) succession: LeadershipTransfer,
     pub(crate) claimant: Mutex<Claimant>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
@@ -109,7 +109,11 @@ impl Candidate {
         Ok(())
     }
 
-    async fn lead(&self, storage: &mut dyn Storage, lease: Lease) -> Result<(), StorageError> {
+    async fn lead(
+        &self,
+        storage: &mut dyn Storage,
+        lease: LeaderLease,
+    ) -> Result<(), StorageError> {
         self.role.send_replace(Role::Undecided("this one is loading its records".into()));
         let timing = self.policy.timing;
         let servers = &self.servers;

@@ -23,7 +23,7 @@ use tidewell_protocol::control::Revocations;
 use tidewell_types::{Revocation, RevocationId, ServerId};
 
 use crate::encoding::{decode, encode};
-use crate::lease::Lease;
+use crate::lease::LeaderLease;
 use crate::records::Records;
 use crate::storage::{RevocationReader, Standing, Storage, StorageError};
 
@@ -132,7 +132,7 @@ impl Storage for Embedded {
     /// The lock on the file has decided that already, provided that records can be saved.
     async fn campaign(&mut self, _: &str) -> Result<Standing, StorageError> {
         self.blocking(Embedded::reopen_if_closed).await?;
-        Ok(Standing::Leader(Lease::ENDLESS))
+        Ok(Standing::Leader(LeaderLease::ENDLESS))
     }
 
     async fn resign(&mut self) {}

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 /// A controller's right to lead. Once it has ended, it never holds again.
 #[derive(Clone, Debug)]
-pub struct Lease(Option<Arc<Timed>>);
+pub struct LeaderLease(Option<Arc<Timed>>);
 
 #[derive(Debug)]
 struct Timed {
@@ -31,18 +31,18 @@ impl Timed {
     }
 }
 
-impl Lease {
+impl LeaderLease {
     /// That of the only controller.
-    pub const ENDLESS: Lease = Lease(None);
+    pub const ENDLESS: LeaderLease = LeaderLease(None);
 
     /// `suspensions` must have been watching since before `start`.
     pub(crate) fn starting(
         start: Instant,
         length: Duration,
         suspensions: SuspendDetector,
-    ) -> Lease {
+    ) -> LeaderLease {
         let (renewed, given_up) = (Mutex::new(start), CancellationToken::new());
-        Lease(Some(Arc::new(Timed { length, renewed, given_up, suspensions })))
+        LeaderLease(Some(Arc::new(Timed { length, renewed, given_up, suspensions })))
     }
 
     /// Lets the lease run from `sent`, unless it has run out: work that found it so was given up.

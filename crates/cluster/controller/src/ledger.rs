@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::lease::Lease;
+use crate::lease::LeaderLease;
 use crate::placement::Placement;
 use crate::records::{Records, ServerRecord, TenantRecord};
 use crate::storage::{Storage, StorageError};
@@ -34,7 +34,7 @@ pub(crate) struct Ledger {
     touched: Notify,
     bells: Vec<Notify>,
     waiters: Semaphore,
-    lease: Lease,
+    lease: LeaderLease,
     closed: CancellationToken,
 }
 
@@ -57,7 +57,11 @@ struct Batch {
 
 impl Ledger {
     /// Once `closed` is cancelled, nothing more is saved and every wait fails.
-    pub(crate) fn new(placement: Placement, lease: Lease, closed: CancellationToken) -> Ledger {
+    pub(crate) fn new(
+        placement: Placement,
+        lease: LeaderLease,
+        closed: CancellationToken,
+    ) -> Ledger {
         let state =
             State { placement, batch: Batch::default(), open_batch: 1, touched: BTreeSet::new() };
         Ledger {

@@ -57,7 +57,7 @@ mod weight;
 pub use config::{Config, Policy, Timing, WallClock};
 pub use embedded::Embedded;
 pub use etcd::{Etcd, LONGEST_LEADER_LEASE};
-pub use lease::Lease;
+pub use lease::LeaderLease;
 pub use records::{Life, Records, ServerRecord, TenantRecord};
 pub use run::{Port, RunError, run, serve};
 pub use storage::{RevocationReader, Standing, Storage, StorageError};

@@ -5,7 +5,6 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewell_protocol::http::{CreateTenant, CreationQuery, Route, TenantState};
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
@@ -16,10 +15,8 @@ use crate::ledger::Ledger;
 use crate::lookup::{Lookups, is_vacant};
 use crate::metrics::Metrics;
 use crate::placement::{Placement, Ticketed};
-use crate::servers::Servers;
+use crate::servers::{RETRY_PAUSE, Servers};
 use crate::tenant::{Expected, JobId, Request, Retirement};
-
-const STATE_RETRY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Lifecycle {
     pub(crate) ledger: Arc<Ledger>,
@@ -218,7 +215,7 @@ impl Lifecycle {
             match state {
                 Ok(Ok(state)) => return Ok(state),
                 Ok(Err(why)) if why.code == ErrorCode::Corrupt => return Err(why),
-                _ if Instant::now() < deadline => sleep(STATE_RETRY).await,
+                _ if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
                 _ => return Err(self.ledger.with(|it| it.explain_delay(name)).await?),
             }
         }

@@ -1,15 +1,12 @@
 //! Drain, fill and remove, as an operator sees them: change what is wanted, then wait for it.
 
-use std::time::Duration;
-
 use tidewell_protocol::http::ServerInfo;
 use tidewell_types::{Error, ServerId};
 use tokio::time::{Instant, sleep};
 
 use crate::lifecycle::Lifecycle;
 use crate::placement::Placement;
-
-const POLL: Duration = Duration::from_millis(50);
+use crate::servers::RETRY_PAUSE;
 
 impl Lifecycle {
     /// Answers once the server can be stopped without any client noticing.
@@ -60,7 +57,7 @@ impl Lifecycle {
                     false => format!("server {id} has not told this controller what it holds"),
                 }));
             }
-            sleep(POLL).await;
+            sleep(RETRY_PAUSE).await;
         }
         Ok(())
     }

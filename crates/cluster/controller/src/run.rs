@@ -28,7 +28,7 @@ use crate::front::{Front, Role, router};
 use crate::metrics::Metrics;
 use crate::servers::Servers;
 use crate::storage::{Storage, StorageError};
-use crate::succession::Succession;
+use crate::succession::LeadershipTransfer;
 
 /// How long a stopping controller waits for its last answers to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -137,7 +137,7 @@ pub async fn serve(
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = MOST_CONNECTIONS.min(open_files / 2) as usize;
     let most_held_lookups = connections / 2;
-    let succession = Succession {
+    let succession = LeadershipTransfer {
         board: storage.offer_board(),
         servers: servers.clone(),
         keys: keys.clone(),

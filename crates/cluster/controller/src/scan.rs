@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::lifecycle::Lifecycle;
 use crate::roster::{Roster, Run};
+use crate::servers::RETRY_PAUSE;
 use crate::tenant::Event;
 
-const RETRY: Duration = Duration::from_millis(50);
 /// The daily reads leave nine tenths of the lookups' budget to users.
 const DAILY_READ_PAUSE: Duration = Duration::from_millis(100);
 /// This leaves most of a server's connections to the store to attaches.
@@ -81,7 +81,7 @@ impl Lifecycle {
                 return Ok(names);
             }
             turn += 1;
-            sleep(RETRY).await;
+            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -98,7 +98,7 @@ impl Lifecycle {
         };
         let lost = async {
             while self.ledger.without_waiting(|placement| is_running(placement.roster()))? {
-                sleep(RETRY).await;
+                sleep(RETRY_PAUSE).await;
             }
             Err(Error::unavailable(format!("server {} is out of touch", run.server)))
         };

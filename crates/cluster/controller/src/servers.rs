@@ -39,6 +39,8 @@ const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
 /// Whatever listens at a wrong address may send anything.
+/// The pause before a server, or a condition that no event announces, is tried again.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const MOST_PONG_BYTES: u64 = 1024;
 
 #[derive(Clone)]

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use tidewell_protocol::control::Revocations;
 use tidewell_types::RevocationId;
 
-use crate::lease::Lease;
+use crate::lease::LeaderLease;
 use crate::records::Records;
 use crate::succession::OfferBoard;
 
@@ -55,7 +55,7 @@ pub trait RevocationReader: Send + Sync + 'static {
 #[derive(Debug)]
 pub enum Standing {
     /// This controller leads, while this holds.
-    Leader(Lease),
+    Leader(LeaderLease),
     /// The controller at this base URL does.
     FollowerOf(String),
 }

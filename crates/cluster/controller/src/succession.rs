@@ -85,7 +85,7 @@ impl Sight {
 }
 
 #[derive(Clone)]
-pub(crate) struct Succession {
+pub(crate) struct LeadershipTransfer {
     /// The only controller has none.
     pub(crate) board: Option<Arc<dyn OfferBoard>>,
     pub(crate) servers: Servers,
@@ -93,7 +93,7 @@ pub(crate) struct Succession {
     pub(crate) timing: Timing,
 }
 
-impl Succession {
+impl LeadershipTransfer {
     /// For the leader. It fails once its term is to end.
     pub(crate) async fn keep_office(&self, ledger: &Ledger) -> Result<(), Error> {
         let Some(board) = &self.board else { return Ok(()) };

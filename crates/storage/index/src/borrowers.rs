@@ -26,9 +26,9 @@ use tokio::time::timeout;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
 use crate::index::{Borrower, Header, MOST_BORROWERS, Root};
 use crate::keys;
+use crate::layer_copy::READS_IN_FLIGHT;
 use crate::stored::Indexes;
 
-const WALKS_IN_FLIGHT: usize = 16;
 /// Requests for a name wait for its release, and a later one can do the pruning as well.
 const PRUNING_LIMIT: Duration = Duration::from_secs(5);
 
@@ -78,7 +78,7 @@ pub(crate) async fn walk(
         holders.0.lock().extend(found);
         Ok(is_returned.then_some(borrower))
     });
-    let verdicts: Result<Vec<_>, Doubt> = walks.buffered(WALKS_IN_FLIGHT).try_collect().await;
+    let verdicts: Result<Vec<_>, Doubt> = walks.buffered(READS_IN_FLIGHT).try_collect().await;
     Ok(verdicts?.into_iter().flatten().collect())
 }
 

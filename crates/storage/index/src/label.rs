@@ -17,7 +17,7 @@ use tidewell_store::{
 };
 use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
-pub(crate) use self::adoption::Succession;
+pub(crate) use self::adoption::Relabelling;
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub(crate) use self::eras::{ERAS, decode_eras, encode_eras};
 pub use self::error::LabelError;

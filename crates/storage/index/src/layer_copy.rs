@@ -13,6 +13,8 @@ use crate::upload::{Upload, UploadError};
 
 /// How many objects of one tenant are copied at once, if memory allows.
 pub(crate) const COPIES_IN_FLIGHT: usize = 64;
+/// How many whole layers or indexes of one tenant are read at once, outside any budget of memory.
+pub(crate) const READS_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: u64 = 1 << 20;
 /// With the pauses between them, these outlast an outage of about 20 s.
 const ATTEMPTS: u32 = 16;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
 use tidewell_layer::{Layer, ObjectName, Stratum, Tile};
-use tidewell_store::{Found, Store, Tries};
+use tidewell_store::{Found, Listed, Store, Tries};
 use tidewell_types::{Error, IndexState, Malformed, TenantName};
 
 use crate::attach::Attached;
@@ -20,7 +20,7 @@ use crate::commit::CommitError;
 use crate::errors::{Corruption, IndexError, MISSING, Required};
 use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, lay_out};
 use crate::keys;
-use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer, verify_layer};
+use crate::layer_copy::{COPIES_IN_FLIGHT, READS_IN_FLIGHT, copy_layer, verify_layer};
 use crate::stored::Indexes;
 
 /// The number of a name's newest index whose root is neither unreadable nor marked as damaged.
@@ -32,9 +32,14 @@ pub async fn find_newest_undamaged(store: &Store, tenant: &TenantName) -> Result
     let mut unreadable = None;
     let mut upgraded = None;
     while let Some(page) = pages.try_next().await? {
-        for listed in page {
-            let Some((_, number)) = keys::parse_index(&listed.key) else { continue };
-            match indexes.read_listed(number, listed.bytes).await? {
+        let numbered = page.into_iter().filter_map(|it| Some((keys::parse_index(&it.key)?.1, it)));
+        let read = |(number, listed): (u64, Listed)| async move {
+            indexes.read_listed(number, listed.bytes).await.map(|found| (number, listed, found))
+        };
+        let reads = Vec::from_iter(numbered.map(read));
+        let mut reads = futures::stream::iter(reads).buffered(READS_IN_FLIGHT);
+        while let Some((number, listed, found)) = reads.try_next().await? {
+            match found {
                 Found::Whole(_, root) if root.header.state != IndexState::Damaged => {
                     return Ok(number);
                 }

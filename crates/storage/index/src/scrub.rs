@@ -18,11 +18,11 @@ use crate::backup::manifest::{Entry, Manifest};
 use crate::errors::{IndexError, MARKED_DAMAGED};
 use crate::index::{Header, Index, RetiredFor};
 use crate::keys;
+use crate::layer_copy::READS_IN_FLIGHT;
 use crate::name_key::list_names_by_any_key;
 use crate::stored::{Indexes, read_head};
 
 const TENANTS_IN_FLIGHT: usize = 32;
-const LAYERS_IN_FLIGHT: usize = 16;
 /// How often a tenant that keeps changing is read again, to confirm what was found.
 const MOST_LOOKS: usize = 8;
 
@@ -283,7 +283,7 @@ impl Audit<'_> {
         remove_named(index, unnamed);
         let check = |(key, layer)| self.check_layer(layer, listed.get(&key).copied());
         let checks = Vec::from_iter(layers_of(index).into_iter().map(check));
-        let mut results = futures::stream::iter(checks).buffer_unordered(LAYERS_IN_FLIGHT);
+        let mut results = futures::stream::iter(checks).buffer_unordered(READS_IN_FLIGHT);
         let mut report = ScrubReport::default();
         while let Some(result) = results.next().await {
             match result {

@@ -34,7 +34,7 @@ use crate::errors::{ALL_INDEXES_MISSING, MISSING};
 use crate::index::{Header, Root};
 use crate::keys;
 use crate::label::{
-    Label, LabelError, Succession, ensure_label, has_keys, read_label, read_old_label,
+    Label, LabelError, Relabelling, ensure_label, has_keys, read_label, read_old_label,
 };
 use crate::name_key::list_names;
 use crate::stored::Indexes;
@@ -137,8 +137,8 @@ async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError
     if !has_keys(store, keys::MANIFESTS).await? {
         return Ok(false);
     }
-    let succession = Succession::begin(store, url).await?;
-    let refusal = match &succession.former {
+    let relabelling = Relabelling::begin(store, url).await?;
+    let refusal = match &relabelling.former {
         Ok(label) if label.is_backup => label.check_url(url),
         Err(LabelError::Unlabelled { .. }) => Err(LabelError::UnlabelledBackup { url: url.into() }),
         _ => return Ok(false),
@@ -146,7 +146,7 @@ async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError
     if !has_been_served(store, url).await? {
         refusal?;
     }
-    succession.finish(None).await.map(|_| true)
+    relabelling.finish(None).await.map(|_| true)
 }
 
 /// Every name, and whether it has an index, which may be a former cluster's. A name whose root is lost

@@ -54,4 +54,4 @@ pub use probe::{Checksums, ProbeError, Trial};
 pub use read::{Priority, ReadError};
 pub use request_count::RequestCount;
 pub use s3::S3Bucket;
-pub use variables::OpenError;
+pub use variables::{ENDPOINT_VARIABLES, OpenError};

@@ -13,8 +13,9 @@ use tidewell_net::settings::{is_http_url, variable_value};
 /// These select settings in the shared files of the AWS tools.
 const PROFILE_VARIABLES: [&str; 4] =
     ["AWS_PROFILE", "AWS_DEFAULT_PROFILE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"];
-/// The first of these that is set counts.
-const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+/// The variables that can name the endpoint. The first that is set counts.
+pub const ENDPOINT_VARIABLES: [&str; 3] =
+    ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 /// A credential service, and the file with the token for it. Given only one of a pair, the library
 /// would go on to the instance's role.
 const SERVICES_AND_TOKENS: [(&str, &str); 2] = [

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tidewell_controller::{
-    Embedded, Etcd, LONGEST_LEADER_LEASE, Lease, Standing, Storage, StorageError,
+    Embedded, Etcd, LONGEST_LEADER_LEASE, LeaderLease, Standing, Storage, StorageError,
 };
 use tidewell_net::{Network, acquire_when_released};
 use tidewell_protocol::peers::Peers;
@@ -81,7 +81,7 @@ impl LeaderLock {
     }
 
     /// Waits for long enough that the key of a leader which was killed has expired.
-    async fn campaign(&self, storage: &mut dyn Storage) -> Result<Lease> {
+    async fn campaign(&self, storage: &mut dyn Storage) -> Result<LeaderLease> {
         let lease = Duration::from_secs(self.lease_seconds.into()).max(LONGEST_LEADER_LEASE);
         let deadline = Instant::now() + 3 * lease;
         loop {

@@ -8,12 +8,9 @@ use serde_json::json;
 use tidewell_index::{NamedObject, RetiredFor, RootSummary, find_eras, keys, read_head};
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_store::{Store, StoreOptions};
-use tidewell_types::{Lsn, PageNo, TenantName};
+use tidewell_types::{LATEST_UNIX_MS, Lsn, PageNo, TenantName};
 
 use crate::output::{Format, fields, page_range, size, table};
-
-/// The end of the year 9999.
-const LAST_PRINTABLE_SECOND: u64 = 253_402_300_799;
 
 #[derive(Serialize)]
 struct Row {
@@ -96,7 +93,7 @@ fn describe_header(root: &RootSummary, layers: String) -> String {
             RetiredFor::Backup => "backup",
         };
         let until =
-            UNIX_EPOCH + Duration::from_secs(retired.expires_seconds.min(LAST_PRINTABLE_SECOND));
+            UNIX_EPOCH + Duration::from_secs(retired.expires_seconds.min(LATEST_UNIX_MS / 1000));
         let until = humantime::format_rfc3339_seconds(until).to_string();
         [retired.number.to_string(), reason.into(), retired.durable.to_string(), until]
     });

@@ -18,7 +18,7 @@ use super::gateway::{Condition, Gateway, QUICK_LIMIT, Write};
 use super::renewal::Renewal;
 use super::vacancy::{Observation, TermNote, Vacancy};
 use crate::encoding::{decode, encode};
-use crate::lease::Lease;
+use crate::lease::LeaderLease;
 use crate::storage::{Standing, StorageError};
 
 /// No leader relies on one renewal for longer, whatever its settings. A controller that starts on a
@@ -42,7 +42,7 @@ pub(super) struct Election {
 
 struct Term {
     lease_id: i64,
-    lease: Lease,
+    lease: LeaderLease,
     _renewing: AbortOnDropHandle<()>,
 }
 
@@ -97,7 +97,7 @@ impl Election {
                 let why = "the lease of a leader that etcd has forgotten could still be running";
                 return Err(StorageError::Interrupted(why.into()));
             }
-            let watch = Lease::starting(asked, self.lease_time, suspensions);
+            let watch = LeaderLease::starting(asked, self.lease_time, suspensions);
             if let Some(lease) = self.claim(url, seen, watch).await? {
                 return Ok(Standing::Leader(lease));
             }
@@ -112,8 +112,8 @@ impl Election {
         &mut self,
         url: &str,
         vacant: Observation,
-        watch: Lease,
-    ) -> Result<Option<Lease>, StorageError> {
+        watch: LeaderLease,
+    ) -> Result<Option<LeaderLease>, StorageError> {
         let suspensions = SuspendDetector::new(self.clocks);
         let lease_id = self.gateway.grant(self.lease_time).await?;
         let unchanged = [
@@ -127,7 +127,7 @@ impl Election {
         let written = self.gateway.transact(&unchanged, &claim, LONGEST_LEADER_LEASE);
         let renewed = self.renewal(lease_id).first(written, vacant, &watch).await?;
         Ok(renewed.map(|sent| {
-            let lease = Lease::starting(sent, self.lease_time, suspensions);
+            let lease = LeaderLease::starting(sent, self.lease_time, suspensions);
             self.begin_term(lease_id, lease.clone());
             lease
         }))
@@ -174,7 +174,7 @@ impl Election {
         }
     }
 
-    pub(super) fn begin_term(&mut self, lease_id: i64, lease: Lease) {
+    pub(super) fn begin_term(&mut self, lease_id: i64, lease: LeaderLease) {
         let renewal = self.renewal(lease_id);
         let _renewing = AbortOnDropHandle::new(tokio::spawn(renewal.repeat(lease.clone())));
         self.term = Some(Term { lease_id, lease, _renewing });

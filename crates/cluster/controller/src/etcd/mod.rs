@@ -260,7 +260,7 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use crate::lease::Lease;
+    use crate::lease::LeaderLease;
     use crate::records::TenantRecord;
 
     /// The other members go on renewing its lease, so nothing else would end its term.
@@ -270,8 +270,10 @@ mod tests {
         let members = format!("http://{}", frozen.local_addr().unwrap()).parse().unwrap();
         let mut etcd = Etcd::new(&Network::default(), members, "/test", 2).unwrap();
         let suspensions = SuspendDetector::new(Clocks::NEVER_SUSPENDED);
-        etcd.election
-            .begin_term(1, Lease::starting(Instant::now(), etcd.configured_lease, suspensions));
+        etcd.election.begin_term(
+            1,
+            LeaderLease::starting(Instant::now(), etcd.configured_lease, suspensions),
+        );
         let tenants = vec![("a".parse().unwrap(), TenantRecord::default())];
         let began = Instant::now();
         let saved = etcd.save(Records { tenants, ..Records::default() }).await;

@@ -14,7 +14,7 @@ use super::election::{NOTE, read};
 use super::gateway::{Condition, Gateway, QUICK_LIMIT, Write};
 use super::vacancy::{Observation, TermNote};
 use crate::encoding::encode;
-use crate::lease::Lease;
+use crate::lease::LeaderLease;
 use crate::storage::StorageError;
 
 const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
@@ -43,7 +43,7 @@ impl Renewal {
         &self,
         claim: impl Future<Output = Result<bool, StorageError>>,
         vacant: Observation,
-        watch: &Lease,
+        watch: &LeaderLease,
     ) -> Result<Option<Instant>, StorageError> {
         let claimed = stream::once(async { claim.await.map(drop) });
         let send = |occasion: Result<(), StorageError>| async {
@@ -66,7 +66,7 @@ impl Renewal {
     }
 
     /// Renews the lease until it has ended.
-    pub(super) async fn repeat(self, lease: Lease) {
+    pub(super) async fn repeat(self, lease: LeaderLease) {
         let mut answers = pin!(ticks().map(|()| self.send()).buffer_unordered(RENEWALS_AT_ONCE));
         while let Some(answer) = answers.next().await.filter(|_| lease.holds()) {
             match answer {

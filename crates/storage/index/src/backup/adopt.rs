@@ -26,7 +26,7 @@ use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
 use crate::index::{Borrower, Header, Root};
 use crate::keys;
-use crate::label::{self, Label, LabelError, Succession, has_keys};
+use crate::label::{self, Label, LabelError, Relabelling, has_keys};
 use crate::name_key::list_names_by_any_key;
 use crate::stored::Indexes;
 
@@ -57,10 +57,10 @@ pub async fn adopt_with(
     url: &str,
     AdoptOptions { name, given_up, holds_leader_lock }: AdoptOptions<'_>,
 ) -> Result<Label, BackupError> {
-    let mut succession = Succession::begin(store, url).await?;
+    let mut relabelling = Relabelling::begin(store, url).await?;
     // An idle cluster writes nothing, so only the lock can show that this bucket's has stopped.
     // An endpoint that the label does not list may well lead to the same store.
-    if let Ok(label) = &succession.former
+    if let Ok(label) = &relabelling.former
         && label.check_url(url).is_ok()
         && !holds_leader_lock
         && (has_been_served(store, url).await?
@@ -69,7 +69,7 @@ pub async fn adopt_with(
         return Err(BackupError::MayBeRunning { url: url.to_owned(), owner: label.id });
     }
     let has_manifests = has_keys(store, keys::MANIFESTS).await?;
-    let may_be_backup = match &succession.former {
+    let may_be_backup = match &relabelling.former {
         Ok(label) if label.is_backup => true,
         Ok(label) if label.claim.is_some() => false,
         // This is a backup that was copied to a labelled prefix, or a cluster without its name keys.
@@ -82,23 +82,23 @@ pub async fn adopt_with(
     let is_backup = may_be_backup
         && !has_used_own_era(store, url).await?
         && !has_been_served(store, url).await?
-        && find_servers_head(store, url, succession.former.as_ref().ok()).await?.is_none();
+        && find_servers_head(store, url, relabelling.former.as_ref().ok()).await?.is_none();
     let (next, names) = if is_backup {
-        Box::pin(apply_manifest(store, url, given_up, &mut succession)).await?
+        Box::pin(apply_manifest(store, url, given_up, &mut relabelling)).await?
     } else {
         if has_manifests {
             check_copied_heads(store, url).await?;
         }
-        Box::pin(carry_heads_over(store, &mut succession)).await?
+        Box::pin(carry_heads_over(store, &mut relabelling)).await?
     };
-    succession.begin_era(&next).await?;
+    relabelling.begin_era(&next).await?;
     let write_key = |tenant: TenantName| async move {
         let written =
             Indexes { store, tenant: &tenant, tries: Tries::Many }.replace_lost_name_key();
         written.await.map_err(|why| LabelError::NotWritten { key: keys::name(&tenant), why })
     };
     stream::iter(names).map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, write_key).await?;
-    Ok(succession.finish(name).await?)
+    Ok(relabelling.finish(name).await?)
 }
 
 /// Takes steps 1 and 2 in a backup. Returns the bucket as the new cluster sees it, and its names.
@@ -106,7 +106,7 @@ async fn apply_manifest(
     store: &Store,
     url: &str,
     given_up: &[TenantName],
-    succession: &mut Succession<'_>,
+    relabelling: &mut Relabelling<'_>,
 ) -> Result<(Store, BTreeSet<TenantName>), BackupError> {
     // A backup that is refused stays unclaimed, so that the next run can repair it.
     let checked = Manifest::read_required(store, url).await?;
@@ -114,7 +114,7 @@ async fn apply_manifest(
     let adoption = Adoption { store: former, given_up };
     let mut survey = adoption.survey(&checked).await?;
     store.probe().await?;
-    succession.claim(true).await?;
+    relabelling.claim(true).await?;
     let manifest = Manifest::read_required(store, url).await?;
     if manifest != checked {
         former.set_eras(manifest.eras.clone());
@@ -126,12 +126,12 @@ async fn apply_manifest(
     names.extend(manifest.entries.keys().chain(survey.borrowers.keys()).cloned());
     // Servers check the label only as they start, so an empty cluster may have been running.
     if has_been_served(store, url).await? {
-        return Err(succession.overtaken().into());
+        return Err(relabelling.overtaken().into());
     }
-    succession.check_claim().await?;
+    relabelling.check_claim().await?;
 
     let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
-    let next = succession.next_era(former, survey.highest, now_ms);
+    let next = relabelling.next_era(former, survey.highest, now_ms);
     let adopted_unix_ms = checked_unix_ms(store);
     let create = |tenant| {
         let gap = [manifest.copied_unix_ms(tenant), adopted_unix_ms];

@@ -10,7 +10,7 @@ use tidewell_types::{Generation, IndexState, Nonce, TenantName};
 use super::BackupError;
 use super::adopt::{NAMES_IN_FLIGHT, create_first_root, create_root, generation_above};
 use crate::index::{Header, Root};
-use crate::label::Succession;
+use crate::label::Relabelling;
 use crate::lookup::Examined;
 use crate::name_key::list_names_by_any_key;
 use crate::stored::{Head, Indexes};
@@ -18,7 +18,7 @@ use crate::stored::{Head, Indexes};
 /// Takes steps 1 and 2 of an adoption. Returns the bucket as the new cluster sees it, and its names.
 pub(super) async fn carry_heads_over(
     store: &Store,
-    succession: &mut Succession<'_>,
+    relabelling: &mut Relabelling<'_>,
 ) -> Result<(Store, BTreeSet<TenantName>), BackupError> {
     // A bucket that is refused stays unclaimed, so that its cluster can go on.
     let reach = |tenant: TenantName| async move {
@@ -30,10 +30,10 @@ pub(super) async fn carry_heads_over(
     let reached = stream::iter(list_names_by_any_key(store).await?).map(reach);
     let reached: Vec<_> = reached.buffer_unordered(NAMES_IN_FLIGHT).try_collect().await?;
     store.probe().await?;
-    succession.claim(false).await?;
+    relabelling.claim(false).await?;
 
     let highest = reached.into_iter().flatten().max().unwrap_or_default();
-    let next = &succession.next_era(store, highest, store.restored_unix_ms());
+    let next = &relabelling.next_era(store, highest, store.restored_unix_ms());
     let carry = |tenant: TenantName| async move {
         let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
         let Some(base) = fence(indexes).await? else { return Ok(None) };

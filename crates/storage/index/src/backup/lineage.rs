@@ -11,9 +11,8 @@ use tidewell_store::{Found, ReadError};
 use tidewell_types::{Generation, Incarnation, IndexState};
 
 use crate::index::Header;
+use crate::layer_copy::READS_IN_FLIGHT;
 use crate::stored::Indexes;
-
-const READS_IN_FLIGHT: usize = 16;
 
 /// The tenants that a name has had. Each goes by the generation that created its namespace.
 #[derive(Default)]

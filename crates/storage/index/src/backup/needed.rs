@@ -8,13 +8,12 @@ use tidewell_types::{Generation, Malformed, Nonce, TenantName};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::BackupError;
 use super::manifest::{Entry, Manifest};
+use super::{BackupError, TENANTS_IN_FLIGHT};
 use crate::errors::{Corruption, IndexError, WRONG_CHECKSUM};
 use crate::index::{ChunkRef, Header, Index, decode_chunk, decode_root};
 use crate::stored::{Indexes, USUAL_INDEX_BYTES};
 
-const ROOTS_IN_FLIGHT: usize = 64;
 const KEY_USED_AGAIN: Malformed = Malformed(
     "an earlier copy needs other bytes under this key, so the bucket has gone back; keep this \
      backup to restore from, and make new ones elsewhere",
@@ -150,7 +149,7 @@ impl<'a> KeptObjects<'a> {
             (indexes, entry.read_root(indexes).await)
         };
         let reads = Vec::from_iter(self.manifest.copies().map(read_root));
-        let mut roots = stream::iter(reads).buffered(ROOTS_IN_FLIGHT);
+        let mut roots = stream::iter(reads).buffered(TENANTS_IN_FLIGHT);
         let mut fingerprints = HashMap::default();
         while let Some((indexes, root)) = roots.next().await {
             match async { indexes.load(root?).await }.await {

@@ -18,7 +18,7 @@ use super::{
 const UNSEEN_GENERATIONS: u64 = 1_000_000;
 
 /// An adoption's place in the sequence of labels.
-pub(crate) struct Succession<'a> {
+pub(crate) struct Relabelling<'a> {
     store: &'a Store,
     url: &'a str,
     /// The number of the label that it has last read or written, or else 0.
@@ -33,7 +33,7 @@ pub(crate) struct Succession<'a> {
     generation_floor: Generation,
 }
 
-impl<'a> Succession<'a> {
+impl<'a> Relabelling<'a> {
     /// Reads the label in force, and gives `store` the eras of the bucket.
     pub(crate) async fn begin(store: &'a Store, url: &'a str) -> Result<Self, LabelError> {
         let newest = read_newest(store).await?;
@@ -56,7 +56,7 @@ impl<'a> Succession<'a> {
         let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
         let generation_floor = Generation(now_ms.max(former_floor));
         let id = ClusterId(store.nonce());
-        Ok(Succession { store, url, number, last, former, id, generation_floor })
+        Ok(Relabelling { store, url, number, last, former, id, generation_floor })
     }
 
     /// Writes a label that admits no server, and that stops backups and earlier adoptions. It says

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_index::testing::{Kind, Logged, TestBucket};
 use tidewell_index::{
@@ -27,6 +28,24 @@ async fn assert_corrupt(bucket: &Arc<TestBucket>, receipts: &[Receipt]) {
 async fn newest_undamaged(bucket: &Arc<TestBucket>) -> Index {
     let number = find_newest_undamaged(&bucket.store(), &tenant()).await.unwrap();
     read_index_at(&bucket.store(), &tenant(), number).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_search_for_an_undamaged_index_reads_many_at_once_and_finds_the_newest() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    for _ in 0..40 {
+        owner.flush_inline().await;
+    }
+    let numbers = bucket.index_numbers(&tenant());
+    numbers[10..].iter().for_each(|&it| bucket.plant(&keys::index(&tenant(), it), "damaged"));
+    let slow = bucket.hold(|it| it.kind == Kind::Get);
+    bucket.take_log();
+    let mut search = pin!(newest_undamaged(&bucket));
+    assert!(tokio::time::timeout(Duration::from_millis(1), &mut search).await.is_err());
+    assert!(bucket.take_log().iter().filter(|it| it.kind == Kind::Get).count() >= 16);
+    slow.release();
+    assert_eq!(search.await.header().number, numbers[9]);
 }
 
 /// A tenant at position 10, and the receipt of a lost commit of position 20.
