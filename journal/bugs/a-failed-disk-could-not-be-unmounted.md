@@ -31,4 +31,5 @@ server that tries no change does not notice the failure.
 ## What a second test found
 
 An independent test of this fix, by a model, failed only the write of a layer's data. That error bypasses
-`Locker::change`, so the lock stays open. `failed_write_keeps_the_disk_busy.py` is expected to fail.
+`Locker::change`, so the lock stays open. `failed_write_keeps_the_disk_busy.py`, last in `0c3e2f98`, shows it.
+Giving the lock up there would not help, since the file system still works, and the next removal takes it again. So the manual says to stop the server.

@@ -37,7 +37,7 @@ A freeze of the file system for more than about 35 s now causes a failover if th
 ## What remains
 
 After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.
-The server has saved its log, closed its ports and unlocked its directory by then. `slow-disk/no_exit_on_a_hung_disk.py` shows it.
+The server has saved its log, closed its ports and unlocked its directory by then. `no_exit_on_a_hung_disk.py`, last in `0c3e2f98`, shows it. The manual states it as a limit.
 
 ## Attempts to break it
 
