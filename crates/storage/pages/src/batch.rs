@@ -2,31 +2,43 @@
 //!
 //! Records become findable one at a time. That is safe because no read is let in above the ingested
 //! LSN, which rises only when a whole append has been inserted.
+//!
+//! A record is three loads from cold memory away: its bucket, its entry and the end of its tail. An atomic
+//! operation waits for every earlier load and store, so locks would keep those from overlapping. Records
+//! are therefore inserted in *groups*, whose buckets are all locked first. Only a group's first lock is
+//! waited for, so two groups cannot deadlock.
 
-use std::ops::Range;
-
+use smallvec::SmallVec;
+use tidewell_resources::{prefetch_for_writing, prefetch_memory};
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
+use crate::leaf::LeafNo;
 use crate::page_set::ChangedPage;
-use crate::pool::{PagePool, entry_in};
-use crate::prefetch::prefetch;
+use crate::pool::{Leaves, PagePool, position_in};
 use crate::span::{Base, HEADER_BYTES, Span};
+use crate::sync::MutexGuard;
 use crate::table::PageTable;
 
-/// The memory that this many records will need is prefetched together.
-const RECORDS_AT_ONCE: usize = 32;
+/// A group holds its locks for about 4 µs.
+const GROUP_RECORDS: usize = 32;
 
 /// Versions that are ready to be inserted. Its records stay in the WAL that they were found in.
 #[derive(Default)]
-pub struct Batch(Vec<Change>);
+pub struct Batch {
+    changes: Vec<Change>,
+    /// One for each change that is a base.
+    bases: Vec<Base>,
+}
 
+#[derive(Clone, Copy)]
 struct Change {
     page: PageNo,
     lsn: Lsn,
-    /// Where its record is in the WAL.
-    record: Range<u32>,
-    base: Option<Base>,
+    /// Where its record begins in the WAL.
+    start: u32,
+    record_bytes: u16,
+    is_base: bool,
 }
 
 /// What an insertion has added.
@@ -43,24 +55,43 @@ pub struct Inserted {
 impl Batch {
     /// With room for so many records.
     pub fn with_capacity(records: usize) -> Batch {
-        Batch(Vec::with_capacity(records))
+        Batch { changes: Vec::with_capacity(records), bases: Vec::new() }
     }
 
     /// How many versions it has.
     pub fn versions(&self) -> usize {
-        self.0.len()
+        self.changes.len()
     }
 
-    /// Adds a record that is part of `wal`.
+    /// Adds a record that is part of `wal`. Its length must fit 16 bits, as it does there.
     #[inline]
     pub fn push_record(&mut self, page: PageNo, lsn: Lsn, wal: &[u8], record: &[u8]) {
         let start = (record.as_ptr().addr() - wal.as_ptr().addr()) as u32;
-        self.0.push(Change { page, lsn, record: start..start + record.len() as u32, base: None });
+        let record_bytes = record.len() as u16;
+        self.changes.push(Change { page, lsn, start, record_bytes, is_base: false });
     }
 
     /// Packs and adds a base record.
     pub fn push_base(&mut self, page: PageNo, lsn: Lsn, pool: &PagePool, record: &[u8]) {
-        self.0.push(Change { page, lsn, record: 0..0, base: Some(pool.pack_base(record)) });
+        self.bases.push(pool.pack_base(record));
+        self.changes.push(Change { page, lsn, start: 0, record_bytes: 0, is_base: true });
+    }
+}
+
+/// The locked buckets of some consecutive changes, all of whose pages have entries.
+#[derive(Default)]
+struct Group<'a> {
+    locked: SmallVec<[MutexGuard<'a, Leaves>; GROUP_RECORDS]>,
+    /// For each change, its bucket's place in `locked` and its leaf's place in that bucket.
+    leaves: SmallVec<[(usize, usize); GROUP_RECORDS]>,
+}
+
+impl Group<'_> {
+    /// The entry of the change at this place in the group.
+    #[inline]
+    fn entry(&mut self, at: usize, page: PageNo) -> &mut Entry {
+        let (bucket, leaf) = self.leaves[at];
+        self.locked[bucket][leaf].get(page).expect("it was added when the group was locked")
     }
 }
 
@@ -69,61 +100,97 @@ impl PageTable {
     /// It adds to `changed` the pages that had not changed above `since`.
     pub fn insert(
         &self,
-        mut batch: Batch,
+        batch: Batch,
         wal: &[u8],
         (changed, since): (&mut impl Extend<ChangedPage>, Lsn),
     ) -> Inserted {
-        let (mut inserted, pool) = (Inserted::default(), &*self.pool);
-        for changes in batch.0.chunks_mut(RECORDS_AT_ONCE) {
-            if changes.len() > 1 {
-                self.prefetch_tail_ends(changes);
+        let (mut inserted, mut group) = (Inserted::default(), Group::default());
+        let (mut rest, mut bases) = (&batch.changes[..], batch.bases.into_iter());
+        self.prefetch_buckets(rest);
+        while !rest.is_empty() {
+            inserted.memory_bytes += self.lock_group(rest, &mut group) as u64;
+            let changes;
+            (changes, rest) = rest.split_at(group.leaves.len());
+            for (at, change) in changes.iter().enumerate() {
+                prefetch_memory(group.entry(at, change.page));
             }
-            for Change { page, lsn, record, base } in changes {
-                let (page, lsn, mut memory_bytes) = (*page, *lsn, 0);
-                let mut leaves = self.lock(page);
-                let entry = match entry_in(&mut leaves, &self.owner, page) {
-                    Some(entry) => entry,
-                    None => {
-                        let new = Entry::unchanged_above(self.floor());
-                        memory_bytes += pool.add_entry(&mut leaves, &self.owner, page, new);
-                        entry_in(&mut leaves, &self.owner, page).expect("it has just been added")
-                    }
-                };
-                let (is_first, earlier_end) = (entry.changed_at <= since, entry.newest.tail_end());
-                if let Some(base) = base.take() {
-                    memory_bytes += base.memory_bytes() + size_of::<Span>();
-                    entry.push_base(lsn, base);
-                } else {
-                    let record = &wal[record.start as usize..record.end as usize];
-                    let has_room = entry.newest.has_room_for(lsn, record);
-                    let capacity = if has_room { entry.newest.tail_capacity() } else { 0 };
-                    if entry.push_record(&pool.arena, lsn, record) {
-                        inserted.long_chains.push((page, lsn));
-                    }
-                    memory_bytes += entry.newest.tail_capacity() - capacity;
-                    inserted.tail_bytes += (HEADER_BYTES + record.len()) as u64;
+            self.prefetch_buckets(rest);
+            // The tails of the next few changes are on their way while one is copied.
+            let ahead = changes.len().min(GROUP_RECORDS / 4);
+            for (at, change) in changes[..ahead].iter().enumerate() {
+                prefetch_tail(group.entry(at, change.page), change);
+            }
+            for (at, &Change { page, lsn, start, record_bytes, is_base }) in (0..).zip(changes) {
+                if let Some(coming) = changes.get(at + ahead) {
+                    prefetch_tail(group.entry(at + ahead, coming.page), coming);
                 }
-                drop(leaves);
-                changed.extend(is_first.then_some(ChangedPage { page, earlier_end }));
-                inserted.memory_bytes += memory_bytes as u64;
+                let entry = group.entry(at, page);
+                if entry.changed_at <= since {
+                    changed.extend([ChangedPage { page, earlier_end: entry.newest.tail_end() }]);
+                }
+                if is_base {
+                    let base = bases.next().expect("each base has one change");
+                    inserted.memory_bytes += (base.memory_bytes() + size_of::<Span>()) as u64;
+                    entry.push_base(lsn, base);
+                    continue;
+                }
+                let record = &wal[start as usize..][..record_bytes.into()];
+                let has_room = entry.newest.has_room_for(lsn, record);
+                let capacity = if has_room { entry.newest.tail_capacity() } else { 0 };
+                if entry.push_record(&self.pool.arena, lsn, record) {
+                    inserted.long_chains.push((page, lsn));
+                }
+                inserted.memory_bytes += (entry.newest.tail_capacity() - capacity) as u64;
+                inserted.tail_bytes += (HEADER_BYTES + record.len()) as u64;
             }
+            group.locked.clear();
+            group.leaves.clear();
         }
         inserted.long_chains.dedup();
         inserted
     }
 
-    /// A tail that has no room for its record is about to be copied whole.
-    fn prefetch_tail_ends(&self, changes: &[Change]) {
-        let pages = changes.iter().map(|it| (self, it.page, it.record.len()));
-        prefetch(pages, |entry, record_bytes, batch| {
-            let Some(tail) = entry.newest.tail.as_ref().filter(|_| record_bytes > 0) else {
-                return;
-            };
-            let (start, added_bytes) = (tail.as_ptr().addr(), HEADER_BYTES + record_bytes);
-            match tail.len() + added_bytes <= tail.capacity() {
-                true => batch.add_at(start + tail.len(), added_bytes),
-                false => batch.add_at(start, tail.len()),
+    fn prefetch_buckets(&self, changes: &[Change]) {
+        for change in changes.iter().take(GROUP_RECORDS) {
+            prefetch_for_writing(std::ptr::from_ref(self.bucket(LeafNo::of(change.page))).addr());
+        }
+    }
+
+    /// Fills an empty group with the first few `changes`, and returns the memory of their new entries.
+    fn lock_group<'a>(&'a self, changes: &[Change], group: &mut Group<'a>) -> usize {
+        // The places of the buckets that it holds, by a few bits of their addresses. One that was
+        // displaced here cannot be locked again, and so ends the group.
+        let (mut places, mut memory_bytes) = ([u8::MAX; 8 * GROUP_RECORDS], 0);
+        let mut addresses = [0; GROUP_RECORDS];
+        for &Change { page, .. } in changes.iter().take(GROUP_RECORDS) {
+            let bucket = self.bucket(LeafNo::of(page));
+            let address = std::ptr::from_ref(bucket).addr();
+            let place = &mut places[address / size_of_val(bucket) % places.len()];
+            if addresses.get(usize::from(*place)) != Some(&address) {
+                let is_first = group.locked.is_empty();
+                let leaves = if is_first { Some(bucket.0.lock()) } else { bucket.0.try_lock() };
+                let Some(leaves) = leaves else { break };
+                (addresses[group.locked.len()], *place) = (address, group.locked.len() as u8);
+                group.locked.push(leaves);
             }
-        });
+            let leaves = &mut *group.locked[*place as usize];
+            let find = |leaves: &Leaves| position_in(leaves, &self.owner, LeafNo::of(page));
+            let leaf = find(leaves).filter(|&leaf| leaves[leaf].has(page)).unwrap_or_else(|| {
+                let new = Entry::unchanged_above(self.floor());
+                memory_bytes += self.pool.add_entry(leaves, &self.owner, page, new);
+                find(leaves).expect("it has just been added")
+            });
+            group.leaves.push((*place as usize, leaf));
+        }
+        memory_bytes
+    }
+}
+
+#[inline]
+fn prefetch_tail(entry: &Entry, change: &Change) {
+    match &entry.newest.tail {
+        _ if change.is_base => entry.older_spans().map_or((), prefetch_memory),
+        Some(tail) => tail.prefetch_append(HEADER_BYTES + usize::from(change.record_bytes)),
+        None => {}
     }
 }

@@ -30,7 +30,6 @@ use self::buffer::{DrainingFilter, total_bytes};
 use self::size_class::{SLAB_CLASSES, SizeClass};
 use self::slabs::{Census, Slabs, Slot};
 use crate::chunk_pool::{ChunkPool, SLAB_BYTES};
-use crate::cpu_prefetch::prefetch_memory;
 
 /// More threads than this share caches.
 const CACHES: usize = 32;
@@ -126,7 +125,6 @@ impl Arena {
 
     #[inline(never)]
     fn grow(&self, buffer: &mut Option<Buffer>, parts: &[&[u8]]) {
-        buffer.as_ref().and_then(Buffer::header).map(prefetch_memory);
         let head = buffer.as_deref().unwrap_or_default();
         let class = SizeClass::roomy(total_bytes(parts).saturating_add(head.len()));
         *buffer = Some(self.shared().allocate(class, head, parts));
