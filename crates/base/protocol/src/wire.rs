@@ -52,6 +52,11 @@ impl Frame {
         self.kind == kind::READ
     }
 
+    /// Whether it is an append that is not in parts.
+    pub fn is_append(&self) -> bool {
+        self.kind == kind::APPEND
+    }
+
     /// The id in a [`Request::Cluster`]. `None` for any other frame.
     pub fn named_cluster(&self) -> Option<ClusterId> {
         let id = Some(&self.body[..]).filter(|_| self.kind == kind::CLUSTER)?;

@@ -6,7 +6,7 @@
 //! eight threads can take half as much time again as four take for the same reads.
 //!
 //! For the same reason, the time that a connection takes says little of what it needs. Its *demand* is
-//! the share of a thread that it would take with one turn in each [`ROUND`]. Demands add up, and a thread
+//! the share of a thread that it would take with one turn in each [round](Packing). Demands add up, and a thread
 //! whose demands are under 1 gets round its connections in that time.
 //!
 //! - A busy connection moves down to the first thread that has room for it.
@@ -27,17 +27,34 @@ use parking_lot::Mutex;
 use tidewell_cache::DISK_READS_PER_THREAD;
 use tokio::time::Instant;
 
-/// How long a read may wait for its connection's turn, to save processor time.
-const ROUND: Duration = Duration::from_micros(150);
 /// The time constant of the moving averages.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// The turns of a thread that never sleeps take at least this share of its time. The rest goes to polling.
 const SATURATED: f32 = 0.9;
-/// Such a thread builds up this [backlog](State::backlog) in 10 ms, or sooner if its turns are long.
-const BACKLOG_LIMIT: Duration = Duration::from_millis(1);
 /// A move away from a full thread must lower the greater demand by this share, or chance would keep
 /// connections moving. One that needs less than this of a thread is light.
 const MARGIN: f32 = 0.1;
+
+/// How tightly the connections of one kind of thread are packed.
+#[derive(Clone, Copy)]
+pub struct Packing {
+    /// How long a request may wait for its connection's turn, to save processor time.
+    round: Duration,
+    /// The share of a thread's time that its connections may need.
+    capacity: f32,
+}
+
+impl Packing {
+    pub const READS: Packing = Packing { round: Duration::from_micros(150), capacity: 1.0 };
+    /// An append costs the same in a fuller turn, so a thread for WAL needs time to spare for bursts.
+    pub const LOG: Packing = Packing { round: Duration::from_millis(1), capacity: 0.75 };
+
+    /// A thread that never sleeps builds up this [backlog](State::backlog) in 67 rounds, or sooner if
+    /// its turns are long.
+    fn backlog_limit(self) -> Duration {
+        self.round * 20 / 3
+    }
+}
 
 /// What one turn of a connection took.
 pub struct TurnCost {
@@ -97,7 +114,7 @@ impl ConnectionLoad {
 
 /// What the connections of one thread need.
 #[repr(align(128))]
-pub struct ThreadLoad(Mutex<State>);
+pub struct ThreadLoad(Mutex<State>, Packing);
 
 struct State {
     demand: Demand,
@@ -107,9 +124,9 @@ struct State {
 }
 
 impl ThreadLoad {
-    pub fn new(now: Instant) -> ThreadLoad {
+    pub fn new(now: Instant, packing: Packing) -> ThreadLoad {
         let (demand, backlog) = (Demand::none(now), Duration::ZERO);
-        ThreadLoad(Mutex::new(State { demand, backlog, compared_at: now }))
+        ThreadLoad(Mutex::new(State { demand, backlog, compared_at: now }), packing)
     }
 
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
@@ -151,31 +168,32 @@ impl ThreadLoad {
 
     /// Returns the thread's demand, if it is time to compare that with the others'.
     fn count(&self, connection: &mut ConnectionLoad, turn: &TurnCost) -> Option<Demand> {
-        let now = turn.ended;
+        let (now, Packing { round, capacity }) = (turn.ended, self.1);
         let interval = now.saturating_duration_since(connection.demand.as_of);
         let for_socket = (now - turn.began).saturating_sub(turn.work);
-        let needed = turn.work + for_socket.mul_f32(interval.div_duration_f32(ROUND).min(1.0));
+        let needed = turn.work + for_socket.mul_f32(interval.div_duration_f32(round).min(1.0));
         let waited = std::mem::replace(&mut connection.storage_reads, turn.storage_reads);
         // Half of the places are left for bursts.
         let places = waited as f32 / (DISK_READS_PER_THREAD / 2) as f32;
         let disk = places * interval.div_duration_f32(AVERAGE_OVER).min(1.0);
-        let added = Demand { time: needed.div_duration_f32(AVERAGE_OVER), disk, as_of: now };
+        let time = needed.div_duration_f32(AVERAGE_OVER) / capacity;
+        let added = Demand { time, disk, as_of: now };
         connection.demand = connection.demand.plus(1.0, added);
 
         let state = &mut *self.0.lock();
         let served = now.saturating_duration_since(state.demand.as_of).mul_f32(SATURATED);
         // A long turn shows a long queue. One alone may have been the host's fault.
-        let excess = turn.work.saturating_sub(ROUND).min(BACKLOG_LIMIT / 3);
+        let excess = turn.work.saturating_sub(round).min(self.1.backlog_limit() / 3);
         state.backlog = (state.backlog + needed + excess).saturating_sub(served);
         state.add(1.0, added);
-        if state.backlog > BACKLOG_LIMIT {
+        if state.backlog > self.1.backlog_limit() {
             // The averages lag, so this turn must tell what the connection needs.
-            let lately = needed.div_duration_f32(interval.max(ROUND)).min(1.0);
+            let lately = needed.div_duration_f32(interval.max(round)).min(1.0);
             let rise = (lately - connection.demand.time).max(0.0);
             connection.demand.time += rise;
             state.demand.time = (state.demand.time + rise).max(1.0 + MARGIN);
             state.backlog = Duration::ZERO;
-        } else if now < state.compared_at + 3 * ROUND {
+        } else if now < state.compared_at + 3 * round {
             return None;
         }
         state.compared_at = now;

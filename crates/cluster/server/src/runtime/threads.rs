@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
-use crate::runtime::balancer::{ConnectionLoad, ThreadLoad, TurnCost};
+use crate::runtime::balancer::{ConnectionLoad, Packing, ThreadLoad, TurnCost};
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
@@ -25,7 +25,10 @@ pub struct Threads {
     /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
     /// from start to finish without waking another.
     readers: Vec<ReadThread>,
-    /// Connections that have not asked for a page, and large appends.
+    /// The same for connections that append. They share the cores of `ingest`, whose threads would
+    /// wake each other at nearly every arrival, and pass each tenant's memory from core to core.
+    appenders: Vec<ReadThread>,
+    /// Connections that have neither read nor appended, large appends, and requests that wait.
     pub ingest: Handle,
     /// HTTP connections, and the reads of pages that arrive on them.
     pub http: Handle,
@@ -37,10 +40,11 @@ pub struct Threads {
     pub disk: Handle,
 }
 
-/// A thread that answers reads.
+/// A thread that has its connections to itself.
 #[derive(Clone)]
 pub(crate) struct ReadThread {
     pub runtime: Handle,
+    pub answers_reads: bool,
     /// Counts connections, and not bytes.
     pub connections: Meter,
     /// Connections that have used up a turn queue here for their next.
@@ -49,9 +53,11 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle) -> ReadThread {
-        let load = Arc::new(ThreadLoad::new(Instant::now()));
-        ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
+    fn on(runtime: Handle, answers_reads: bool) -> ReadThread {
+        let packing = if answers_reads { Packing::READS } else { Packing::LOG };
+        let load = Arc::new(ThreadLoad::new(Instant::now(), packing));
+        let (connections, backlogged) = Default::default();
+        ReadThread { runtime, answers_reads, connections, backlogged, load }
     }
 }
 
@@ -74,7 +80,7 @@ impl Threads {
             readers: stop.clone().drop_guard(),
             memory: pool("memory", vec![memory], disk.clone())?,
             http: pool("http", http, disk.clone())?,
-            ingest: pool("ingest", ingest, disk.clone())?,
+            ingest: pool("ingest", ingest.clone(), disk.clone())?,
             background: pool("background", background, disk.clone())?,
             disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
@@ -84,8 +90,13 @@ impl Threads {
         let submitters = submitters.collect::<io::Result<Vec<_>>>()?;
         let mut submitters = submitters.iter().cloned().cycle();
         let readers = readers.map(|own| reader(own, disk.clone(), submitters.next(), &stop));
+        let appenders = ingest.into_iter().take(open_files as usize / 256);
+        let appenders = appenders.map(|own| {
+            single_thread("ingest", own, disk.clone(), &stop).map(|it| ReadThread::on(it, false))
+        });
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
+            appenders: appenders.collect::<io::Result<_>>()?,
             memory: running.memory.handle().clone(),
             disk: running.disk.handle().clone(),
             http: running.http.handle().clone(),
@@ -98,7 +109,8 @@ impl Threads {
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
         Threads {
-            readers: vec![ReadThread::on(runtime.clone())],
+            readers: vec![ReadThread::on(runtime.clone(), true)],
+            appenders: Vec::new(),
             disk: runtime.clone(),
             http: runtime.clone(),
             memory: runtime.clone(),
@@ -107,10 +119,13 @@ impl Threads {
         }
     }
 
-    /// The read thread with the fewest connections.
-    pub(crate) fn least_connected(&self) -> &ReadThread {
-        let least = self.readers.iter().min_by_key(|thread| thread.connections.bytes());
-        least.expect("there is at least one")
+    /// The thread with the fewest connections, among those for reads or else those for appends.
+    pub(crate) fn least_connected(&self, for_reads: bool) -> Option<&ReadThread> {
+        self.of_kind(for_reads).iter().min_by_key(|thread| thread.connections.bytes())
+    }
+
+    fn of_kind(&self, for_reads: bool) -> &[ReadThread] {
+        if for_reads { &self.readers } else { &self.appenders }
     }
 
     /// Counts one turn of a connection on the thread `own`. Returns the thread that the connection
@@ -121,8 +136,9 @@ impl Threads {
         connection: &mut ConnectionLoad,
         turn: TurnCost,
     ) -> Option<ReadThread> {
-        let candidates = self.readers.iter().map(|thread| &*thread.load);
-        own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
+        let peers = self.of_kind(own.answers_reads);
+        let candidates = peers.iter().map(|thread| &*thread.load);
+        own.load.record_turn(connection, turn, candidates).map(|at| peers[at].clone())
     }
 }
 
@@ -158,19 +174,29 @@ fn reader(
     submitter: Option<Submitter>,
     stop: &CancellationToken,
 ) -> io::Result<ReadThread> {
-    let runtime = disk_pool(disk, 16).build()?;
-    let (handle, stop) = (runtime.handle().clone(), stop.clone());
+    let runtime = single_thread("reader", own, disk, stop)?;
     runtime.spawn(async move {
         if let Err(error) = serve_disk_reads(submitter).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
+    Ok(ReadThread::on(runtime, true))
+}
+
+fn single_thread(
+    name: &str,
+    own: ThreadAffinity,
+    disk: ThreadAffinity,
+    stop: &CancellationToken,
+) -> io::Result<Handle> {
+    let runtime = disk_pool(disk, 16).build()?;
+    let (handle, stop) = (runtime.handle().clone(), stop.clone());
     let run = move || {
         own.apply();
         runtime.block_on(stop.cancelled());
     };
-    thread::Builder::new().name("reader".into()).spawn(run)?;
-    Ok(ReadThread::on(handle))
+    thread::Builder::new().name(name.into()).spawn(run)?;
+    Ok(handle)
 }
 
 /// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,

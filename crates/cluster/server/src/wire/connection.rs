@@ -1,7 +1,7 @@
 //! One connection of the binary protocol: its socket, and the thread that it runs on.
 //!
-//! A connection starts on the threads for ingest. It moves to a read thread with its first read, and
-//! later to another if the [balancer](crate::runtime::balancer) says so. It works in turns: it
+//! A connection starts on the threads for ingest. It moves to a read thread with its first read, or to a
+//! thread for appends with its first append, and later to another of the kind if the [balancer](crate::runtime::balancer) says so. It works in turns: it
 //! receives once, does a bounded amount of work on its [`Requests`], sends, and lets the thread's
 //! other connections run. Connections with a backlog take turns, and between any two of those turns
 //! the thread serves every connection that was idle, as FQ-CoDel serves sparse flows first. So a calm
@@ -86,7 +86,7 @@ enum Turn {
     UsedUp,
     /// The client has shown a sign of life, or a large frame has begun or ended.
     Progressed,
-    /// This read, and the connection with it, belongs on another thread.
+    /// This request, and the connection with it, belongs on another thread.
     MoveWith(Frame, ReadThread),
     /// A frame is garbled or too long, so the start of the next one cannot be found. Or the client
     /// means another cluster.
@@ -104,9 +104,9 @@ struct Connection {
     /// How long it has waited for the large frame that is arriving.
     waited_for_frame: Duration,
     has_client_closed: bool,
-    /// The read thread that it runs on, if any.
+    /// The thread that it is tied to, if any.
     thread: Option<ReadThread>,
-    /// The read thread that it will move to with its next read.
+    /// The thread that it will move to with its next request of that thread's kind.
     next_thread: Option<ReadThread>,
     load: ConnectionLoad,
 }
@@ -139,7 +139,7 @@ impl Connection {
                 // A fast sender never lets the socket run dry, and a frame can be 64 MiB.
                 Turn::Progressed if self.inbox.is_midway() => self.give_way().await?,
                 Turn::Progressed => {}
-                Turn::MoveWith(read, thread) => return self.move_to(thread, read).map(Some),
+                Turn::MoveWith(frame, thread) => return self.move_to(thread, frame).map(Some),
                 Turn::Refused(error) => return self.refuse(error).await.map(|()| None),
                 Turn::Finished => return Ok(None),
             }
@@ -272,12 +272,9 @@ impl Connection {
                     }
                     is_read = frame.is_read();
                     // A large read is malformed, and its frame must not outlive its lease.
-                    if is_read
-                        && lease.is_none()
-                        && (self.thread.is_none() || self.next_thread.is_some())
+                    if lease.is_none()
+                        && let Some(thread) = self.thread_for(&frame)
                     {
-                        let first = || server.threads.least_connected().clone();
-                        let thread = self.next_thread.take().unwrap_or_else(first);
                         return Some(Turn::MoveWith(frame, thread));
                     }
                     self.requests.admit(&frame, lease, now);
@@ -292,11 +289,26 @@ impl Connection {
         }
     }
 
+    /// The thread that it should move to with `frame`, if any. One that has read stays among reads.
+    #[inline]
+    fn thread_for(&mut self, frame: &Frame) -> Option<ReadThread> {
+        let is_read = frame.is_read();
+        match self.thread.as_ref().map(|own| own.answers_reads) {
+            _ if !is_read && !frame.is_append() => None,
+            Some(answers_reads) if answers_reads == is_read => self.next_thread.take(),
+            Some(true) => None,
+            Some(false) | None => self.requests.server.threads.least_connected(is_read).cloned(),
+        }
+    }
+
     /// Reads from the socket once, if there is room. If that finds nothing, `context` is woken when
     /// there is more.
     fn receive(&mut self, context: &mut Context) -> io::Result<bool> {
         if self.has_client_closed || !self.requests.has_room_for_arrivals() {
             return Ok(false);
+        }
+        if self.thread.as_ref().is_some_and(|thread| !thread.answers_reads) {
+            self.inbox.borrow_buffer();
         }
         let read = poll_read_buf(Pin::new(&mut self.socket), context, &mut self.inbox.room())?;
         self.has_client_closed = read == Poll::Ready(0);
@@ -331,14 +343,14 @@ impl Connection {
         Ok(())
     }
 
-    fn move_to(self, thread: ReadThread, read: Frame) -> io::Result<Moved> {
+    fn move_to(self, thread: ReadThread, frame: Frame) -> io::Result<Moved> {
         let Connection { socket, inbox, mut requests, load, .. } = self;
         let (stream, counted) = (socket.stream.detach()?, thread.connections.charge(1));
         Ok(Moved(AbortOnDropHandle::new(thread.runtime.clone().spawn(async move {
             let _counted = counted;
-            requests.is_among_reads = true;
-            requests.admit(&read, None, Instant::now());
-            drop(read);
+            requests.is_among_reads = thread.answers_reads;
+            requests.admit(&frame, None, Instant::now());
+            drop(frame);
             let connection = Connection::new(stream.attach()?, inbox, requests);
             Connection { thread: Some(thread), load, ..connection }.run().await
         }))))

@@ -3,6 +3,12 @@
 //! A large frame is paid for as soon as its header is verified, and has a buffer of its own that goes
 //! with it. One that cannot be paid for is refused and skipped, and the connection goes on. The buffer
 //! for other frames grows to fit them, and is given up when the connection has nothing more to read.
+//!
+//! A thread for appends has one larger buffer, which its connections borrow in turn. That is always in the
+//! processor's cache, and takes several appends in one system call. No frame in it needs a lease, since
+//! the thread makes no second one: while anything points into it, connections do without.
+
+use std::cell::RefCell;
 
 use bytes::{Buf, BufMut, BytesMut};
 use tidewell_auth::serving::Lease;
@@ -16,7 +22,7 @@ const RECEIVE_BYTES: usize = 8 << 10;
 /// new buffer causes a page fault for every 4 KiB.
 const MOST_RECEIVE_BYTES: usize = 256 << 10;
 /// A frame up to this size needs no lease...
-const SMALL_FRAME_BYTES: usize = 64 << 10;
+pub const SMALL_FRAME_BYTES: usize = 64 << 10;
 /// ...or up to this size, which any read or token fits in, if the connection is frugal.
 const FRUGAL_FRAME_BYTES: usize = 16 << 10;
 
@@ -27,6 +33,8 @@ pub struct Inbox {
     decoder: FrameDecoder,
     /// The size of the buffer that `received` lies in, if that has grown and has no lease.
     grown_bytes: usize,
+    /// Whether that is the thread's buffer.
+    is_borrowed: bool,
     /// Pays for the first frame in `received`.
     lease: Option<Lease>,
     /// How much more of a refused frame there is to throw away.
@@ -67,7 +75,7 @@ impl Inbox {
         }
         let Some(header) = Header::peek(&self.received)? else { return Ok(Arrival::Nothing) };
         let bytes = header.frame_bytes();
-        if bytes <= self.small_frame_bytes() || self.lease.is_some() {
+        if bytes <= self.small_frame_bytes() || self.lease.is_some() || self.has_borrowed(bytes) {
             return Ok(Arrival::Nothing);
         }
         let Some(lease) = lease(&self.received) else { return Ok(Arrival::Nothing) };
@@ -80,8 +88,29 @@ impl Inbox {
         self.lease = self.refused.take();
         let start = std::mem::replace(&mut self.received, BytesMut::with_capacity(bytes));
         self.received.extend_from_slice(&start);
-        self.grown_bytes = 0;
+        (self.grown_bytes, self.is_borrowed) = (0, false);
         Ok(Arrival::Nothing)
+    }
+
+    /// Receives into the thread's buffer from now on, if that is free and no frame has begun.
+    pub fn borrow_buffer(&mut self) {
+        let bytes = 2 * MOST_RECEIVE_BYTES;
+        thread_local!(static BUFFER: RefCell<Option<BytesMut>> = const { RefCell::new(None) });
+        if self.is_frugal || !self.received.is_empty() {
+            return;
+        }
+        self.shrink();
+        BUFFER.with_borrow_mut(|buffer| {
+            let buffer = buffer.get_or_insert_with(|| BytesMut::with_capacity(bytes));
+            if buffer.try_reclaim(bytes) {
+                (self.received, self.is_borrowed) = (buffer.split_off(0), true);
+            }
+        });
+    }
+
+    /// Whether it has the thread's buffer, and the first frame fits there if it has so many `bytes`.
+    fn has_borrowed(&self, bytes: usize) -> bool {
+        self.is_borrowed && bytes <= self.received.capacity()
     }
 
     fn small_frame_bytes(&self) -> usize {
@@ -115,10 +144,10 @@ impl Inbox {
         self.grown_bytes
     }
 
-    /// Gives up a buffer that has grown, unless there is something in it.
+    /// Gives up a buffer that has grown or is borrowed, unless there is something in it.
     pub fn shrink(&mut self) {
-        if self.grown_bytes > 0 && self.received.is_empty() {
-            (self.received, self.grown_bytes) = (BytesMut::new(), 0);
+        if (self.grown_bytes > 0 || self.is_borrowed) && self.received.is_empty() {
+            (self.received, self.grown_bytes, self.is_borrowed) = (BytesMut::new(), 0, false);
         }
     }
 
@@ -126,7 +155,14 @@ impl Inbox {
     pub fn room(&mut self) -> impl BufMut {
         if self.lease.is_none() {
             let header = Header::peek(&self.received).ok().flatten();
-            let missing = match header.map(|header| header.frame_bytes()) {
+            let frame_bytes = header.map(|header| header.frame_bytes());
+            if self.has_borrowed(frame_bytes.unwrap_or(0).max(self.received.len() + 1)) {
+                return (&mut self.received).limit(MOST_RECEIVE_BYTES);
+            }
+            if std::mem::take(&mut self.is_borrowed) {
+                self.received = BytesMut::from(&self.received[..]);
+            }
+            let missing = match frame_bytes {
                 // It has not been paid for yet.
                 Some(bytes) if bytes > self.small_frame_bytes() => 0,
                 Some(bytes) => bytes.saturating_sub(self.received.len()),

@@ -54,7 +54,7 @@ impl Model {
         Model {
             now,
             random: fastrand::Rng::with_seed(1),
-            loads: [now; THREADS].map(ThreadLoad::new),
+            loads: [now; THREADS].map(|now| ThreadLoad::new(now, Packing::READS)),
             threads: std::array::from_fn(|_| (now, VecDeque::new())),
             connections: (0..connections).map(connection).collect(),
         }
@@ -112,7 +112,7 @@ impl Model {
 fn connections_that_would_keep_a_thread_each_half_busy_settle_on_a_few() {
     let outcome = Model::new(9).settle(&[24_000; 9]);
     assert_eq!((outcome.threads_in_use(), outcome.moves), (3, 0), "{outcome:?}");
-    assert!(outcome.p99_wait < 2 * ROUND, "{outcome:?}");
+    assert!(outcome.p99_wait < 2 * Packing::READS.round, "{outcome:?}");
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn connections_that_wait_for_a_slow_disk_get_as_many_places_there_as_they_need()
 fn connections_that_do_not_quite_fit_together_are_parted_before_their_reads_are_late() {
     for rate in [46_000, 50_000, 52_000] {
         let outcome = Model::new(8).settle(&[rate; 8]);
-        assert!(outcome.p99_wait < 4 * ROUND, "{outcome:?}");
+        assert!(outcome.p99_wait < 4 * Packing::READS.round, "{outcome:?}");
     }
 }
 
