@@ -300,16 +300,27 @@ impl Request {
     pub fn peek_reads(
         received: &[u8],
     ) -> impl Iterator<Item = (&str, Lsn, impl Iterator<Item = PageNo>)> {
+        Self::peek_frames(received, kind::READ).map_while(|(tenant, mut fields)| {
+            fields.take(size_of::<(Incarnation, Generation)>() + size_of::<u32>()).ok()?;
+            let lsn = Lsn(fields.u64().ok()?);
+            Some((tenant, lsn, std::iter::from_fn(move || fields.u64().ok().map(PageNo))))
+        })
+    }
+
+    /// Likewise the tenant of each append that `received` begins with.
+    pub fn peek_appends(received: &[u8]) -> impl Iterator<Item = &str> {
+        Self::peek_frames(received, kind::APPEND).map(|(tenant, _)| tenant)
+    }
+
+    /// The tenant and the other fields of each frame, for as long as those are whole and of this `kind`.
+    fn peek_frames(received: &[u8], kind: u8) -> impl Iterator<Item = (&str, Cursor<'_>)> {
         let mut frames = Cursor::new(received);
         std::iter::from_fn(move || {
             let mut header = Cursor::new(frames.take(Header::BYTES).ok()?);
             let body = frames.take(header.u32().ok()? as usize).ok();
-            let mut fields = Cursor::new(body.filter(|_| header.u8() == Ok(kind::READ))?);
+            let mut fields = Cursor::new(body.filter(|_| header.u8() == Ok(kind))?);
             let name_bytes = fields.u8().ok()?.into();
-            let tenant = str::from_utf8(fields.take(name_bytes).ok()?).ok()?;
-            fields.take(size_of::<(Incarnation, Generation)>() + size_of::<u32>()).ok()?;
-            let lsn = Lsn(fields.u64().ok()?);
-            Some((tenant, lsn, std::iter::from_fn(move || fields.u64().ok().map(PageNo))))
+            Some((str::from_utf8(fields.take(name_bytes).ok()?).ok()?, fields))
         })
     }
 

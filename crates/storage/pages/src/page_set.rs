@@ -29,23 +29,22 @@ pub struct ChangedPage {
 /// The changed pages of one leaf, in order.
 pub type ChangedLeaf = SmallVec<[ChangedPage; 8]>;
 
-/// See the module's description. A clone shares its chunks.
+/// See the module's description. A clone shares all but the newest chunk, which sorting closes.
 #[derive(Clone, Default)]
 pub struct PageSet {
-    full_chunks: Vec<Arc<Vec<ChangedPage>>>,
-    newest_chunk: Arc<Vec<ChangedPage>>,
+    closed_chunks: Vec<Arc<Vec<ChangedPage>>>,
+    newest_chunk: Vec<ChangedPage>,
+    closed_pages: usize,
 }
 
 impl Extend<ChangedPage> for PageSet {
     /// None of the pages may be in the set already.
     fn extend<I: IntoIterator<Item = ChangedPage>>(&mut self, pages: I) {
-        let mut pages = pages.into_iter().peekable();
-        while pages.peek().is_some() {
+        for page in pages {
             if self.newest_chunk.len() == PAGES_PER_CHUNK {
-                self.full_chunks.push(std::mem::take(&mut self.newest_chunk));
+                self.close_chunk();
             }
-            let chunk = Arc::make_mut(&mut self.newest_chunk);
-            chunk.extend(pages.by_ref().take(PAGES_PER_CHUNK - chunk.len()));
+            self.newest_chunk.push(page);
         }
     }
 }
@@ -53,7 +52,17 @@ impl Extend<ChangedPage> for PageSet {
 impl PageSet {
     /// How many pages it has.
     pub fn pages(&self) -> usize {
-        self.full_chunks.len() * PAGES_PER_CHUNK + self.newest_chunk.len()
+        self.closed_pages + self.newest_chunk.len()
+    }
+
+    /// Where the next page will probably go.
+    pub fn end_address(&self) -> usize {
+        self.newest_chunk.as_ptr_range().end.addr()
+    }
+
+    fn close_chunk(&mut self) {
+        self.closed_pages += self.newest_chunk.len();
+        self.closed_chunks.push(std::mem::take(&mut self.newest_chunk).into());
     }
 
     /// The most memory that they take.
@@ -63,9 +72,13 @@ impl PageSet {
 
     /// Sorts the chunk with this number, and tells whether there is another after it.
     pub fn sort_chunk(&mut self, number: usize) -> bool {
-        let chunk = self.full_chunks.get_mut(number).unwrap_or(&mut self.newest_chunk);
-        Arc::make_mut(chunk).sort_unstable_by_key(|it| it.page);
-        number < self.full_chunks.len()
+        if !self.newest_chunk.is_empty() {
+            self.close_chunk();
+        }
+        if let Some(chunk) = self.closed_chunks.get_mut(number) {
+            Arc::make_mut(chunk).sort_unstable_by_key(|it| it.page);
+        }
+        number + 1 < self.closed_chunks.len()
     }
 
     /// Its pages, in no order.
@@ -83,7 +96,8 @@ impl PageSet {
     }
 
     fn into_chunks(self) -> impl Iterator<Item = impl Iterator<Item = ChangedPage>> {
-        let chunks = self.full_chunks.into_iter().chain([self.newest_chunk]);
+        let newest = Some(self.newest_chunk).filter(|it| !it.is_empty()).map(Arc::new);
+        let chunks = self.closed_chunks.into_iter().chain(newest);
         chunks.map(|chunk| (0..chunk.len()).map(move |at| chunk[at]))
     }
 }

@@ -255,7 +255,10 @@ impl Connection {
     fn admit_arrivals(&mut self, now: Instant) -> Option<Turn> {
         let mut prefetched = Prefetched::default();
         loop {
-            if self.requests.runs_arrivals_at_once() && !self.requests.caller.is_stranger() {
+            if self.is_among_appends() {
+                let coming = Request::peek_appends(self.inbox.received());
+                prefetched.before_append(&self.requests.server.host, coming);
+            } else if self.requests.runs_arrivals_at_once() && !self.requests.caller.is_stranger() {
                 let coming = Request::peek_reads(self.inbox.received());
                 prefetched.before_read(&self.requests.server.host, coming);
             }
@@ -289,12 +292,17 @@ impl Connection {
         }
     }
 
+    fn is_among_appends(&self) -> bool {
+        self.thread.as_ref().is_some_and(|thread| !thread.answers_reads)
+    }
+
     /// The thread that it should move to with `frame`, if any. One that has read stays among reads.
     #[inline]
     fn thread_for(&mut self, frame: &Frame) -> Option<ReadThread> {
         let is_read = frame.is_read();
         match self.thread.as_ref().map(|own| own.answers_reads) {
             _ if !is_read && !frame.is_append() => None,
+            None if !is_read && self.requests.caller.is_stranger() => None,
             Some(answers_reads) if answers_reads == is_read => self.next_thread.take(),
             Some(true) => None,
             Some(false) | None => self.requests.server.threads.least_connected(is_read).cloned(),
@@ -307,7 +315,7 @@ impl Connection {
         if self.has_client_closed || !self.requests.has_room_for_arrivals() {
             return Ok(false);
         }
-        if self.thread.as_ref().is_some_and(|thread| !thread.answers_reads) {
+        if self.is_among_appends() {
             self.inbox.borrow_buffer();
         }
         let read = poll_read_buf(Pin::new(&mut self.socket), context, &mut self.inbox.room())?;

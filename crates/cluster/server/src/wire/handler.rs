@@ -143,9 +143,6 @@ pub async fn answer_log_request(
         return refusal(error);
     }
     let Target { tenant, incarnation, generation } = target;
-    if matches!(operation, Operation::Append { .. }) {
-        server.host.prefetch_append(&tenant);
-    }
     let tenant =
         match server.find(&tenant, Some(incarnation), Some(generation), subject, began, wait).await
         {

@@ -1,14 +1,26 @@
-//! Tells the engine which reads a connection will run next, so that their cache misses overlap.
+//! Tells the engine which reads or appends a connection will run next, so that their cache misses overlap.
 
 use smallvec::SmallVec;
 use tidewell_engine::{ExpectedRead, Host, PAGES_AT_ONCE, READS_AT_ONCE};
 use tidewell_types::{Lsn, PageNo};
 
-/// Counts down the reads that have been prefetched and have yet to run.
+/// Counts down the requests that have been prefetched and have yet to run.
 #[derive(Default)]
 pub struct Prefetched(usize);
 
 impl Prefetched {
+    /// Precedes each append, as [`Prefetched::before_read`] does each read.
+    pub fn before_append<'a>(&mut self, host: &Host, tenants: impl Iterator<Item = &'a str>) {
+        if self.0 == 0 {
+            let tenants = SmallVec::<[_; READS_AT_ONCE]>::from_iter(tenants.take(READS_AT_ONCE));
+            self.0 = tenants.len();
+            if !tenants.is_empty() {
+                host.prefetch_appends(&tenants);
+            }
+        }
+        self.0 = self.0.saturating_sub(1);
+    }
+
     /// Precedes each read. Unless that has been prefetched already, this prefetches the first few of
     /// the `coming` reads, which begin with it.
     pub fn before_read<'a>(

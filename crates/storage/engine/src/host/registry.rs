@@ -20,7 +20,7 @@ use super::Host;
 use super::slot::Slot;
 use crate::read::prefetch::{ExpectedRead, READS_AT_ONCE, prefetch_reads};
 use crate::tenant::Tenant;
-use crate::write::prefetch::prefetch_append;
+use crate::write::prefetch::prefetch_appends;
 
 /// With a fixed hash, the order of tenants is the same in every run of a simulation.
 pub(super) type Slots = HashMap<TenantName, Arc<Slot>, FixedState>;
@@ -66,9 +66,15 @@ impl Host {
         prefetch_reads(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(reads));
     }
 
-    /// Hints that an append to the tenant of that name is about to begin.
-    pub fn prefetch_append(&self, name: &TenantName) {
-        self.slots().get(name).and_then(|slot| slot.tenant()).inspect(|it| prefetch_append(&it.0));
+    /// Hints that appends to the tenants of these names are about to begin.
+    pub fn prefetch_appends(&self, names: &[&str]) {
+        let slots = self.slots();
+        let found: SmallVec<[_; READS_AT_ONCE]> = (names.iter())
+            .filter_map(|&name| slots.get(name))
+            .inspect(|slot| prefetch_memory(&slot.tenant))
+            .collect();
+        let tenants = found.into_iter().filter_map(|slot| slot.tenant());
+        prefetch_appends(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(tenants));
     }
 
     /// Every tenant that is attached, in no order.

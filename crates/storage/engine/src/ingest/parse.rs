@@ -13,9 +13,8 @@ use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::write::admission::Need;
 
-/// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
-pub const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
-/// A batch also ends with this much log, which takes about half a millisecond to compress.
+/// A batch ends with the records of one time slice, whose cuts usually fit another, or with this much log,
+/// which takes about half a millisecond to compress.
 pub const BATCH_BYTES: usize = 256 << 10;
 /// A batch takes the record that fills it, however long that is.
 const MOST_BATCH_BYTES: usize = BATCH_BYTES + u16::MAX as usize;
@@ -129,7 +128,7 @@ impl Checks {
 
 /// A batch with room for the records that are usual in so many bytes of WAL.
 fn new_batch(bytes: usize) -> Batch {
-    Batch::with_capacity((bytes / 64 + 1).min(BATCH_RECORDS))
+    Batch::with_capacity((bytes / 64 + 1).min(RECORDS_PER_SLICE))
 }
 
 /// Adds a record of `entries` to a batch. A base is packed now, and any other is copied only once it is inserted.
@@ -152,7 +151,7 @@ fn scan_batch<'a>(
     let (bytes_before, mut records) = (scanner.bytes_left(), 0);
     let mut times = WriterTimes::default();
     let mut was_dated = (!is_first).then(|| scanner.unix_ms().is_some());
-    while records < BATCH_RECORDS
+    while records < RECORDS_PER_SLICE
         && bytes_before - scanner.bytes_left() < BATCH_BYTES
         && let Some(record) = scanner.try_next()?
     {

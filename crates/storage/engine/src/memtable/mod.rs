@@ -11,8 +11,8 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_layer::Stratum;
-use tidewell_pages::{Batch, ChangedLeaf, Inserted, LeafNo, PageSet, PageTable};
-use tidewell_resources::{Charge, Meter, prefetch_memory_at};
+use tidewell_pages::{Batch, ChangedLeaf, ChangedPage, Inserted, LeafNo, PageSet, PageTable};
+use tidewell_resources::{Charge, Meter, PrefetchBatch};
 use tidewell_types::{Lsn, PageNo, TimeRun};
 
 use self::times::Times;
@@ -100,6 +100,13 @@ impl Memtable {
         self.contents.lock().pages.pages() as u64
     }
 
+    /// Notes the ends of its lists, to which the next insertion will add.
+    pub fn note_ends(&self, batch: &mut PrefetchBatch) {
+        let Some(contents) = self.contents.try_lock() else { return };
+        batch.add_at(contents.times.last_address(), 2 * size_of::<TimeRun>());
+        batch.add_at(contents.pages.end_address(), 4 * size_of::<ChangedPage>());
+    }
+
     /// Adds a batch whose records are in `entries`, and the times of its entries. Those that their writer
     /// has not dated get `now_ms`. Batches that share no page may be added at once, if only one has times.
     pub fn insert(
@@ -109,9 +116,6 @@ impl Memtable {
         entries: &[u8],
         (times, now_ms): (&WriterTimes, u64),
     ) -> Inserted {
-        // A tenant that seldom appends has none of this in the processor's cache, so the waits should overlap.
-        let last_run = self.contents.lock().times.last_address();
-        prefetch_memory_at(last_run, 2 * size_of::<TimeRun>());
         let mut changed = SmallVec::<[_; 16]>::with_capacity(batch.versions());
         let mut inserted = table.insert(batch, entries, (&mut changed, self.start));
         let contents = &mut *self.contents.lock();

@@ -79,6 +79,11 @@ impl Reader {
         *self.progress.borrow()
     }
 
+    /// Brings the memory of [`Reader::progress`] near, without the lock that would wait for it.
+    pub fn touch_progress(&self) {
+        std::hint::black_box(self.progress.receiver_count());
+    }
+
     /// Changes with each commit.
     pub fn commits(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()

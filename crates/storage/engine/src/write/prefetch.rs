@@ -1,33 +1,42 @@
-//! Brings what an append will need of its tenant into the processor's cache, so that the waits overlap.
+//! Brings what several appends will need of their tenants into the processor's cache, so that the waits overlap.
 //!
 //! Most tenants append a few times a second, so none of their state is cached. An append touches about
 //! twenty objects, and each takes 300 ns or more if it is waited for alone. Here they are asked for in
-//! two rounds, the second of which needs only what the first has brought.
+//! three rounds, each of which needs only what the one before has brought.
 
 use std::hint::black_box;
-use std::sync::Arc;
 
-use tidewell_resources::{prefetch_memory, prefetch_memory_at};
+use smallvec::SmallVec;
+use tidewell_resources::PrefetchBatch;
 
-use crate::state::attachment::Attachment;
+use crate::read::prefetch::READS_AT_ONCE;
+use crate::tenant::Tenant;
 
-pub fn prefetch_append(attachment: &Arc<Attachment>) {
-    let Attachment { reader, writer, .. } = &**attachment;
-    attachment.prefetch();
-    writer.prefetch_fields();
-
-    // An atomic operation waits for every earlier hint, so these come before the round's.
-    let view = reader.view.load();
-    let Some(log) = writer.log.try_lock() else { return };
-    attachment.prefetch_liveness();
-    prefetch_memory(&*writer.appending);
-    prefetch_memory(&view.index_load);
-    let memtable = log.open.as_ref().map(|open| &*open.layer);
-    memtable.inspect(|&memtable| prefetch_memory(memtable));
-    log.marks.back().inspect(|&last| {
-        prefetch_memory_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last))
-    });
-    // These have no address to hint at.
-    black_box((writer.undurable.bytes(), writer.bookkeeping.bytes()));
-    black_box(reader.progress());
+pub fn prefetch_appends(tenants: &[&Tenant]) {
+    for Tenant(attachment) in tenants {
+        attachment.prefetch();
+        attachment.writer.prefetch_fields();
+    }
+    let (batch, mut logs) = (&mut PrefetchBatch::default(), SmallVec::<[_; READS_AT_ONCE]>::new());
+    for Tenant(attachment) in tenants {
+        let Some(log) = attachment.writer.log.try_lock() else { continue };
+        batch.add(&*attachment.writer.appending);
+        batch.add(&attachment.reader.view.load().index_load);
+        log.open.as_ref().inspect(|open| batch.add(&*open.layer));
+        if let Some(last) = log.marks.back() {
+            batch.add_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last));
+        }
+        logs.push(log);
+    }
+    batch.issue();
+    for Tenant(attachment) in tenants {
+        attachment.prefetch_liveness();
+        // These have no address to hint at, but plain loads overlap too.
+        black_box((attachment.writer.undurable.bytes(), attachment.writer.bookkeeping.bytes()));
+        attachment.reader.touch_progress();
+    }
+    for log in logs {
+        log.open.as_ref().inspect(|open| open.layer.note_ends(batch));
+    }
+    batch.issue();
 }
