@@ -425,6 +425,33 @@ fn every_read_and_flush_is_exact_whatever_upkeep_comes_between_its_steps() {
 }
 
 #[test]
+fn appends_that_want_the_same_buckets_in_any_order_lose_no_record_and_do_not_deadlock() {
+    let pool = PagePool::new(ChunkPool::default(), 1 << 20, 1);
+    let append_and_check = |seed| {
+        let (table, mut random) = (PageTable::new(&pool, Lsn(0)), Rng::with_seed(seed));
+        let (mut expected, wal) = (BTreeMap::<_, Vec<_>>::new(), vec![1; 20]);
+        for append in 0..500 {
+            let mut batch = Batch::default();
+            for lsn in (1..=100).map(|record| Lsn(100 * append + record)) {
+                let page = PageNo(random.u64(..4000));
+                batch.push_record(page, lsn, &wal, &wal);
+                expected.entry(page).or_default().push(lsn);
+            }
+            table.insert(batch, &wal, (&mut PageSet::default(), Lsn(0)));
+        }
+        for (page, lsns) in expected {
+            let mut found = Vec::new();
+            let walk =
+                table.walk(page, Cursor::After(Lsn(0)), Lsn(50_000), |it| found.push(it.lsn));
+            assert_eq!((walk, found), (Ok(Walk::Done), lsns));
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|seed| _ = scope.spawn(move || append_and_check(seed)))
+    });
+}
+
+#[test]
 fn a_chain_is_reported_each_time_that_it_grows_long() {
     let mut rig = Rig::new(1);
     let long = Vec::from_iter((0..250).flat_map(|_| rig.append(1, &[add(5)])));

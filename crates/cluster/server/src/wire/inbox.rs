@@ -22,9 +22,25 @@ const RECEIVE_BYTES: usize = 8 << 10;
 /// new buffer causes a page fault for every 4 KiB.
 const MOST_RECEIVE_BYTES: usize = 256 << 10;
 /// A frame up to this size needs no lease...
-pub const SMALL_FRAME_BYTES: usize = 64 << 10;
+const SMALL_FRAME_BYTES: usize = 64 << 10;
 /// ...or up to this size, which any read or token fits in, if the connection is frugal.
 const FRUGAL_FRAME_BYTES: usize = 16 << 10;
+
+/// A full read fits behind the start of any frame that is answered without a task.
+const THREAD_BUFFER_BYTES: usize = 2 * MOST_RECEIVE_BYTES;
+
+thread_local! {
+    /// An empty handle on the start of the thread's buffer, which is free when no other handle is left.
+    static BUFFER: RefCell<Option<BytesMut>> = const { RefCell::new(None) };
+}
+
+/// Whether a request may keep `bytes` of a frame that has no lease. It may if they lie in the thread's
+/// buffer, and are so many that a copy would cost more than doing without that buffer.
+pub fn may_keep(bytes: &[u8]) -> bool {
+    let offset = |buffer: &BytesMut| bytes.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());
+    bytes.len() > SMALL_FRAME_BYTES
+        && BUFFER.with_borrow(|it| it.as_ref().is_some_and(|it| offset(it) < THREAD_BUFFER_BYTES))
+}
 
 #[derive(Default)]
 pub struct Inbox {
@@ -94,15 +110,13 @@ impl Inbox {
 
     /// Receives into the thread's buffer from now on, if that is free and no frame has begun.
     pub fn borrow_buffer(&mut self) {
-        let bytes = 2 * MOST_RECEIVE_BYTES;
-        thread_local!(static BUFFER: RefCell<Option<BytesMut>> = const { RefCell::new(None) });
         if self.is_frugal || !self.received.is_empty() {
             return;
         }
         self.shrink();
         BUFFER.with_borrow_mut(|buffer| {
-            let buffer = buffer.get_or_insert_with(|| BytesMut::with_capacity(bytes));
-            if buffer.try_reclaim(bytes) {
+            let buffer = buffer.get_or_insert_with(|| BytesMut::with_capacity(THREAD_BUFFER_BYTES));
+            if buffer.try_reclaim(THREAD_BUFFER_BYTES) {
                 (self.received, self.is_borrowed) = (buffer.split_off(0), true);
             }
         });
@@ -124,9 +138,15 @@ impl Inbox {
         }
     }
 
-    /// Whether it holds memory for a frame of which the rest has yet to come.
+    /// Whether it holds memory for a large frame of which the rest has yet to come.
     pub fn is_midway(&self) -> bool {
-        self.lease.is_some()
+        let is_large = |bytes| bytes > SMALL_FRAME_BYTES.max(self.received.len());
+        self.lease.is_some() || self.is_borrowed && self.frame_bytes().is_some_and(is_large)
+    }
+
+    /// The size of the first frame, once its header has come.
+    fn frame_bytes(&self) -> Option<usize> {
+        Header::peek(&self.received).ok().flatten().map(|header| header.frame_bytes())
     }
 
     /// The bytes that are not yet handed out.
@@ -144,24 +164,32 @@ impl Inbox {
         self.grown_bytes
     }
 
-    /// Gives up a buffer that has grown or is borrowed, unless there is something in it.
+    /// Gives up a buffer that has grown, unless there is something in it. It keeps the thread's buffer
+    /// only for a large frame, whose sender is not allowed to stall.
     pub fn shrink(&mut self) {
-        if (self.grown_bytes > 0 || self.is_borrowed) && self.received.is_empty() {
-            (self.received, self.grown_bytes, self.is_borrowed) = (BytesMut::new(), 0, false);
+        if !self.is_midway() {
+            self.return_buffer();
+        }
+        if self.grown_bytes > 0 && self.received.is_empty() {
+            (self.received, self.grown_bytes) = (BytesMut::new(), 0);
+        }
+    }
+
+    fn return_buffer(&mut self) {
+        if std::mem::take(&mut self.is_borrowed) {
+            self.received = BytesMut::from(&self.received[..]);
+            self.grown_bytes = self.received.len();
         }
     }
 
     /// Where to put more input, once [`Inbox::next`] has found nothing.
     pub fn room(&mut self) -> impl BufMut {
         if self.lease.is_none() {
-            let header = Header::peek(&self.received).ok().flatten();
-            let frame_bytes = header.map(|header| header.frame_bytes());
+            let frame_bytes = self.frame_bytes();
             if self.has_borrowed(frame_bytes.unwrap_or(0).max(self.received.len() + 1)) {
                 return (&mut self.received).limit(MOST_RECEIVE_BYTES);
             }
-            if std::mem::take(&mut self.is_borrowed) {
-                self.received = BytesMut::from(&self.received[..]);
-            }
+            self.return_buffer();
             let missing = match frame_bytes {
                 // It has not been paid for yet.
                 Some(bytes) if bytes > self.small_frame_bytes() => 0,
@@ -214,6 +242,59 @@ mod tests {
     fn one_read_from_the_socket_fills_only_a_piece_of_a_large_buffer() {
         let mut inbox = Inbox { received: BytesMut::with_capacity(64 << 20), ..Inbox::default() };
         assert_eq!(inbox.room().chunk_mut().len(), MOST_RECEIVE_BYTES);
+    }
+
+    /// Receives `stream` as a connection does on a thread for appends, and counts the leases that it takes.
+    fn receive_all(
+        inbox: &mut Inbox,
+        mut stream: &[u8],
+        piece_bytes: usize,
+    ) -> (Vec<Frame>, usize) {
+        let (budget, mut frames, mut leases) = (Budget::new(192 << 20), Vec::new(), 0);
+        let caller = Scope::Write("a".parse().unwrap()).into();
+        while !stream.is_empty() {
+            inbox.borrow_buffer();
+            let mut room = inbox.room();
+            let bytes = room.chunk_mut().len().min(piece_bytes).min(stream.len());
+            assert!(bytes > 0, "a read into no room would look like the end of the stream");
+            room.put_slice(stream.split_off(..bytes).unwrap());
+            drop(room);
+            let lease = |_: &[u8]| Some(Ok(budget.lease(&caller, CancellationToken::new())));
+            while let Arrival::Frame(frame, lease) = inbox.next(lease).unwrap() {
+                leases += usize::from(lease.is_some());
+                assert!(lease.is_none() || !may_keep(&frame.body));
+                frames.push(Frame { body: frame.body.to_vec().into(), ..frame });
+            }
+        }
+        (frames, leases)
+    }
+
+    fn frame_of(bytes: usize) -> Frame {
+        Frame { kind: 3, flags: 0, id: bytes as u64, body: vec![bytes as u8; bytes].into() }
+    }
+
+    #[test]
+    fn frames_of_any_size_pass_through_the_threads_buffer_however_they_arrive() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for piece_bytes in [1000, 65_483, usize::MAX] {
+            let mut size = || (random.usize(..1 << 20)) >> random.u8(..12);
+            let frames = Vec::from_iter((0..300).map(|_| frame_of(size())));
+            let stream = Vec::from_iter(frames.iter().flat_map(Frame::encode));
+            assert!(receive_all(&mut Inbox::default(), &stream, piece_bytes).0 == frames);
+        }
+    }
+
+    #[test]
+    fn only_one_connection_of_a_thread_keeps_a_large_frame_without_a_lease() {
+        let (frame, mut first) = (frame_of(200 << 10).encode(), Inbox::default());
+        let leases = |inbox: &mut Inbox, stream| receive_all(inbox, stream, 50 << 10).1;
+        assert_eq!(leases(&mut first, &frame[..100 << 10]), 0);
+        assert!(first.is_midway(), "a sender that stalls would keep the buffer for ever");
+        assert_eq!(leases(&mut Inbox::default(), &frame), 1);
+        assert_eq!(leases(&mut first, &frame[100 << 10..]), 0);
+        assert_eq!(leases(&mut first, &frame[..10]), 0);
+        first.shrink();
+        assert_eq!(leases(&mut Inbox::default(), &frame), 0);
     }
 
     /// Has a frame of 64 MiB announced, and then `seconds` of it sent at 1 MiB a second.

@@ -162,6 +162,17 @@ fn connections_that_do_not_quite_fit_together_are_parted_before_their_reads_are_
     }
 }
 
+#[test]
+fn connections_that_append_are_packed_with_time_to_spare_and_spread_when_they_need_more() {
+    let mut model = Model::new(8);
+    model.loads = [model.now; THREADS].map(|now| ThreadLoad::new(now, Packing::LOG));
+    for (rate, threads) in [(18_000, 2), (36_000, 4), (18_000, 2)] {
+        let outcome = model.settle(&[rate; 8]);
+        assert_eq!((outcome.threads_in_use(), outcome.moves), (threads, 0), "{outcome:?}");
+        assert!(outcome.p99_wait < Packing::LOG.round, "{outcome:?}");
+    }
+}
+
 /// A move delays a connection's reads, and a calm one must not pay that for its neighbours' flood.
 #[test]
 fn nothing_moves_once_a_flood_has_filled_every_thread() {

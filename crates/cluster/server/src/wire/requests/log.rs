@@ -16,7 +16,7 @@ use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::AnswerShare;
 use crate::server::ServerRef;
 use crate::wire::handler::{answer_log_request, refusal};
-use crate::wire::inbox::SMALL_FRAME_BYTES;
+use crate::wire::inbox::may_keep;
 use crate::wire::outbox::Outbox;
 
 /// A larger append would keep the connection's other tenants waiting for too long.
@@ -75,8 +75,7 @@ impl Requests {
         let (mut bytes, mut unleased_bytes) = (0, 0);
         if let Operation::Append { entries, .. } = &mut operation {
             bytes = entries.len();
-            // A larger frame is paid for by its lease, or lies in its thread's one buffer.
-            if lease.is_none() && bytes <= SMALL_FRAME_BYTES {
+            if lease.is_none() && !may_keep(entries) {
                 // If it has to wait, it must not keep the whole buffer that it was received in.
                 (*entries, unleased_bytes) = (Bytes::copy_from_slice(entries), bytes);
             }
