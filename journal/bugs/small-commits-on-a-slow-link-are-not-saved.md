@@ -21,7 +21,7 @@ of its bytes also restarts its deadline, but a socket's buffer can take most of 
 All 80 were then durable after 101 s and 198 MiB, so retries still take two thirds of the link.
 
 That was too narrow a margin. When the script began to run in CI, one run took 122 s, and in another only 3 were durable after 144 s.
-Only retries of 1 MiB or more waited for their turn. Now all of over 256 KiB do.
+Only retries of 1 MiB or more waited for their turn. Now all of over 256 KiB do, and the commits were durable after 55 s and 107 MiB.
 
 ## The tests
 
