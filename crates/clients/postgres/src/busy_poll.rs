@@ -32,7 +32,9 @@ impl BusyPoll {
         };
         let (began, mut polled) =
             (Instant::now(), [PollFd::new(device.as_fd(), PollFlags::POLLIN)]);
-        while poll(&mut polled, PollTimeout::ZERO) == Ok(0) && began.elapsed() < LONGEST_POLL {
+        while poll(&mut polled, PollTimeout::ZERO) == Ok(0)
+            && began.elapsed().as_micros() < crate::knob!("P", 150) as u128
+        {
             thread::yield_now();
         }
     }

@@ -1,4 +1,4 @@
-//! A primary's three tasks: one cuts and appends, one flushes, and one watches the tenant.
+//! A primary's three tasks: one cuts and appends, one notes what is durable, and one watches the tenant.
 //!
 //! The client library's writer resends entries through failovers and moves. It also keeps them
 //! through a refusal that an operator can end, as of a full tenant or an expired token. Syncs then
@@ -8,9 +8,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidewell_client::{LogWriter, Tenant};
-use tidewell_types::{ErrorCode, Lsn};
-use tokio::sync::Notify;
+use tidewell_types::{ErrorCode, LogEntry, Lsn};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
@@ -25,25 +25,24 @@ pub struct Committer {
     shared: Arc<Shared>,
     tenant: Tenant,
     writer: LogWriter,
-    flush_due: Notify,
 }
 
 impl Committer {
     /// Runs until the file system has failed. The writer is then dropped, and sends nothing more.
     pub async fn run(shared: Arc<Shared>, tenant: Tenant, writer: LogWriter) {
-        let committer = Committer { shared, tenant, writer, flush_due: Notify::new() };
+        let committer = Committer { shared, tenant, writer };
         let Err(error) = tokio::select! {
             biased;
             _ = committer.shared.failure.wait() => return,
             failed = committer.cut() => failed,
-            failed = committer.flush() => failed,
+            failed = committer.note_durable() => failed,
             failed = committer.watch() => failed,
         };
         committer.shared.fail(error);
     }
 
     async fn cut(&self) -> Result<Infallible, Error> {
-        let mut flushed_lsn = Lsn(0);
+        let (mut flushed_lsn, mut unflushed_bytes) = (Lsn(0), 0);
         loop {
             let is_urgent = move |state: &State| {
                 let volume = &state.files.volume;
@@ -58,20 +57,21 @@ impl Committer {
             self.shared.progressed.notify_waiters();
             if let Some(cut) = cut {
                 let entry = [cut.entry()];
+                unflushed_bytes += entry[0].encoded_bytes();
                 while !self.writer.try_append_all(&entry).map_err(|why| self.verdict(why))? {
                     let progressed = self.shared.progressed.notified();
-                    self.flush_due.notify_one();
+                    self.begin_flush();
                     progressed.await;
                 }
             }
             let progress = self.writer.progress();
             let is_crowded = self.shared.state.lock().files.volume.is_crowded();
-            if progress.held_bytes >= FLUSH_BYTES || is_crowded {
+            if unflushed_bytes >= FLUSH_BYTES || is_crowded {
                 self.shared.want_durable(progress.appended.lsn);
             }
             if self.shared.state.lock().wanted_lsn > flushed_lsn.max(progress.durable.lsn) {
-                flushed_lsn = progress.appended.lsn;
-                self.flush_due.notify_one();
+                (flushed_lsn, unflushed_bytes) = (progress.appended.lsn, 0);
+                self.begin_flush();
             }
             // The writer's tasks share this thread, and should send the entry before the next diff.
             tokio::task::yield_now().await;
@@ -84,20 +84,21 @@ impl Committer {
         }
     }
 
-    /// All syncs that arrive during one flush share the next.
-    async fn flush(&self) -> Result<Infallible, Error> {
+    /// The append that is about to be sent carries the request. The server overlaps large flushes,
+    /// and joins the small ones that arrive during another.
+    fn begin_flush(&self) {
+        _ = self.writer.flush().now_or_never();
+    }
+
+    async fn note_durable(&self) -> Result<Infallible, Error> {
         loop {
-            self.flush_due.notified().await;
-            match self.writer.flush().await {
-                Ok(durable) => {
-                    self.shared.state.lock().files.volume.note_durable(durable.lsn);
-                    self.shared.progressed.notify_waiters();
-                }
+            let durable_lsn = self.writer.progress().durable.lsn;
+            self.shared.state.lock().files.volume.note_durable(durable_lsn);
+            self.shared.progressed.notify_waiters();
+            match self.writer.wait_durable(Lsn(durable_lsn.0.saturating_add(1))).await {
+                Ok(_) => {}
                 Err(error) if is_final(&error) => return Err(self.verdict(error)),
-                Err(_) => {
-                    sleep(POLL_INTERVAL).await;
-                    self.flush_due.notify_one();
-                }
+                Err(_) => sleep(POLL_INTERVAL).await,
             }
         }
     }

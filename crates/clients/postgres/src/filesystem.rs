@@ -9,15 +9,16 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{FusedFuture, join, join_all};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tidewell_client::{Position, Tenant};
 use tidewell_types::{ErrorCode, Generation, Lsn, TenantName};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
 
@@ -110,11 +111,19 @@ impl Shared {
         self.until(|files| files.volume.durable_lsn() >= lsn).await
     }
 
-    /// The calling thread's lane. A fetch and the task that waits for it then need one wake-up.
-    pub fn lane(&self) -> &Lane {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static NUMBER: usize = THREADS.fetch_add(1, Ordering::Relaxed));
-        &self.read_lanes[NUMBER.with(|number| number % self.read_lanes.len())]
+    /// Runs a task on the first lane that has room, or else on the least busy. A light load then keeps
+    /// one lane awake, and shares its system calls.
+    pub fn spawn<F: Future<Output = ()> + Send + 'static>(&self, task: impl FnOnce(Tenant) -> F) {
+        let lane = self.read_lanes.iter().min_by_key(|lane| lane.tasks().max(crate::knob!("K", 4)));
+        lane.expect("there are lanes").spawn(task);
+    }
+
+    async fn carry_out(&self, tenant: &Tenant, fetches: Vec<Arc<Fetch>>) {
+        join_all(fetches.iter().map(async |fetch| {
+            let answer = self.fetch(tenant, fetch).await;
+            self.state.lock().files.volume.finish(fetch, answer);
+        }))
+        .await;
     }
 
     async fn fetch(&self, tenant: &Tenant, fetch: &Fetch) -> Option<Vec<Bytes>> {
@@ -206,29 +215,47 @@ impl FileSystem {
         })
     }
 
-    /// Returns the bytes in pieces. They are fewer than `length` only at the end of the file.
-    pub(crate) async fn read(&self, ino: Ino, at: u64, length: u32) -> Result<Vec<Bytes>, Errno> {
-        match self.if_stored(ino, |files| files.read(ino, at, length.into()))? {
-            Ok(reading) => self.start_fetches(reading).finish().await,
-            Err(file) => {
-                let left = file.metadata().map_err(errno)?.len().saturating_sub(at);
-                let mut bytes = vec![0; left.min(length.into()) as usize];
-                file.read_exact_at(&mut bytes, at).map_err(errno)?;
-                Ok(vec![bytes.into()])
-            }
+    /// Gives `reply` the bytes in pieces. They are fewer than `length` only at the end of the file.
+    /// It is called on this thread if that takes no waiting, and otherwise by the task that fetches.
+    pub(crate) fn read_then(
+        &self,
+        ino: Ino,
+        at: u64,
+        length: u32,
+        reply: impl FnOnce(Result<Vec<Bytes>, Errno>) + Send + 'static,
+    ) {
+        let read_local = |file: Arc<File>| {
+            let left = file.metadata()?.len().saturating_sub(at);
+            let mut bytes = vec![0; left.min(length.into()) as usize];
+            file.read_exact_at(&mut bytes, at).map(|()| vec![bytes.into()])
+        };
+        match self.if_stored(ino, |files| files.read(ino, at, length.into())) {
+            Ok(Ok(reading)) => self.finish_reading(reading, reply),
+            Ok(Err(file)) => reply(read_local(file).map_err(errno)),
+            Err(errno) => reply(Err(errno)),
         }
     }
 
-    fn start_fetches(&self, mut reading: Reading) -> Reading {
-        for fetch in std::mem::take(&mut reading.fetches) {
-            let (shared, lane) = (self.shared.clone(), self.shared.lane());
-            let tenant = lane.tenant.clone();
-            lane.runtime.spawn(async move {
-                let answer = shared.fetch(&tenant, &fetch).await;
-                shared.state.lock().files.volume.finish(&fetch, answer);
+    pub(crate) async fn read(&self, ino: Ino, at: u64, length: u32) -> Result<Vec<Bytes>, Errno> {
+        let (sender, answer) = oneshot::channel();
+        self.read_then(ino, at, length, |read| _ = sender.send(read));
+        answer.await.unwrap_or(Err(Errno::IO))
+    }
+
+    fn finish_reading(
+        &self,
+        mut reading: Reading,
+        reply: impl FnOnce(Result<Vec<Bytes>, Errno>) + Send + 'static,
+    ) {
+        let fetches = std::mem::take(&mut reading.fetches);
+        let mut answer = Box::pin(reading.finish().map(reply).fuse());
+        if answer.as_mut().now_or_never().is_none() || !fetches.is_empty() {
+            let shared = self.shared.clone();
+            self.shared.spawn(|tenant| async move {
+                let fetched = shared.carry_out(&tenant, fetches);
+                if answer.is_terminated() { fetched.await } else { join(fetched, answer).await.0 }
             });
         }
-        reading
     }
 
     pub(crate) fn try_write(&self, ino: Ino, at: u64, data: &[u8]) -> Result<(), Blocked> {
@@ -264,7 +291,11 @@ impl FileSystem {
         match blocked {
             Blocked::Failed(errno) => Err(errno),
             Blocked::NoRoom => self.shared.until(|files| files.volume.has_room()).await,
-            Blocked::Missing(reading) => self.start_fetches(reading).finish().await.map(drop),
+            Blocked::Missing(reading) => {
+                let (sender, answer) = oneshot::channel();
+                self.finish_reading(reading, |read| _ = sender.send(read.map(drop)));
+                answer.await.unwrap_or(Err(Errno::IO))
+            }
         }
     }
 }

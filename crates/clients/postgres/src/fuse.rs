@@ -26,7 +26,6 @@ use rustix::io::Errno;
 
 use crate::busy_poll::BusyPoll;
 use crate::layout::{BLOCK_BYTES, Ino, Record};
-use crate::open::READ_LANES;
 use crate::tree::{Node, Tree};
 use crate::{Error, FileSystem};
 
@@ -81,7 +80,7 @@ impl FileSystem {
     pub fn mount(&self, directory: &Path, owner: Owner) -> Result<Mount, Error> {
         self.shared.state.lock().files.tree.forget_all();
         let mut config = Config::default();
-        config.n_threads = Some(READ_LANES);
+        config.n_threads = Some(crate::knob!("T", 1));
         config.mount_options = vec![
             MountOption::FSName(self.shared.tenant.to_string()),
             MountOption::Subtype("tidewell".into()),
@@ -143,7 +142,7 @@ impl Adapter {
     fn answer(&self, request: impl Future<Output = ()> + Send + 'static) {
         let mut request = Box::pin(request);
         if request.as_mut().now_or_never().is_none() {
-            self.files.shared.lane().runtime.spawn(request);
+            self.files.shared.read_lanes[0].runtime.spawn(request);
         }
     }
 
@@ -335,15 +334,19 @@ impl fuser::Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let files = self.files().cloned();
-        self.answer(async move {
-            match async { files?.read(ino, offset, length).await }.await {
-                Ok(pieces) => {
-                    reply.data_vectored(&Vec::from_iter(pieces.iter().map(|it| IoSlice::new(it))));
-                }
-                Err(errno) => reply.error(code(errno)),
+        let files = match self.files() {
+            Ok(files) => files,
+            Err(errno) => return reply.error(code(errno)),
+        };
+        files.read_then(ino, offset, length, |read| match read {
+            Ok(pieces) => {
+                reply.data_vectored(&Vec::from_iter(pieces.iter().map(|it| IoSlice::new(it))));
             }
+            Err(errno) => reply.error(code(errno)),
         });
+        if crate::knob!("R", 1) > 0 {
+            self.busy_poll.await_request();
+        }
     }
 
     fn write(

@@ -168,7 +168,8 @@ impl FileSystem {
         stop: DropGuard,
     ) -> Result<FileSystem, Error> {
         let start = |number| Lane::start(options, number as u64, stop.token().clone());
-        let read_lanes = (0..READ_LANES).map(start).collect::<Result<Vec<_>, _>>()?;
+        let read_lanes =
+            (0..crate::knob!("L", READ_LANES)).map(start).collect::<Result<Vec<_>, _>>()?;
         // Each lane learns the route now, so that it can read while the controllers are down.
         let connect = async move |tenant| read_header(&tenant, at).await;
         let connected = try_join_all(read_lanes[1..].iter().map(|lane| lane.run(connect)));

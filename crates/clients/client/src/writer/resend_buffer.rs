@@ -295,10 +295,10 @@ impl ResendBuffer {
         Some((Operation::Append { previous: start, end_digest, part: None, flush, entries }, end))
     }
 
-    /// The append that completes what the next flush must cover begins that flush. It waits for it
+    /// The append that completes what a flush must cover begins that flush. It waits for it
     /// only if it is a commit, and no log is queued behind it.
     fn flush_with(&self, after: Lsn, end: Lsn) -> Flush {
-        if self.flush_due <= after || self.flush_due > end {
+        if ![self.flush_due, self.flush_wanted].iter().any(|&lsn| after < lsn && lsn <= end) {
             Flush::Later
         } else if end == self.committed && end == self.appended.lsn {
             Flush::Await
