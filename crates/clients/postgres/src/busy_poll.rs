@@ -32,9 +32,7 @@ impl BusyPoll {
         };
         let (began, mut polled) =
             (Instant::now(), [PollFd::new(device.as_fd(), PollFlags::POLLIN)]);
-        while poll(&mut polled, PollTimeout::ZERO) == Ok(0)
-            && began.elapsed().as_micros() < crate::knob!("P", 150) as u128
-        {
+        while poll(&mut polled, PollTimeout::ZERO) == Ok(0) && began.elapsed() < LONGEST_POLL {
             thread::yield_now();
         }
     }

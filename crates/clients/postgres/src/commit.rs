@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidewell_client::{LogWriter, Tenant};
-use tidewell_types::{ErrorCode, LogEntry, Lsn};
+use tidewell_types::{ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;

@@ -111,11 +111,10 @@ impl Shared {
         self.until(|files| files.volume.durable_lsn() >= lsn).await
     }
 
-    /// Runs a task on the first lane that has room, or else on the least busy. A light load then keeps
-    /// one lane awake, and shares its system calls.
-    pub fn spawn<F: Future<Output = ()> + Send + 'static>(&self, task: impl FnOnce(Tenant) -> F) {
-        let lane = self.read_lanes.iter().min_by_key(|lane| lane.tasks().max(crate::knob!("K", 4)));
-        lane.expect("there are lanes").spawn(task);
+    /// The first lane that is not busy, or else the least busy. A light load then wakes only one
+    /// thread, and its requests share their system calls.
+    pub fn lane(&self) -> &Lane {
+        self.read_lanes.iter().min_by_key(|lane| lane.backlog()).expect("there are lanes")
     }
 
     async fn carry_out(&self, tenant: &Tenant, fetches: Vec<Arc<Fetch>>) {
@@ -250,8 +249,9 @@ impl FileSystem {
         let fetches = std::mem::take(&mut reading.fetches);
         let mut answer = Box::pin(reading.finish().map(reply).fuse());
         if answer.as_mut().now_or_never().is_none() || !fetches.is_empty() {
-            let shared = self.shared.clone();
-            self.shared.spawn(|tenant| async move {
+            let (shared, lane) = (self.shared.clone(), self.shared.lane());
+            let tenant = lane.tenant.clone();
+            lane.spawn(async move {
                 let fetched = shared.carry_out(&tenant, fetches);
                 if answer.is_terminated() { fetched.await } else { join(fetched, answer).await.0 }
             });

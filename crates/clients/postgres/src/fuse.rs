@@ -80,7 +80,8 @@ impl FileSystem {
     pub fn mount(&self, directory: &Path, owner: Owner) -> Result<Mount, Error> {
         self.shared.state.lock().files.tree.forget_all();
         let mut config = Config::default();
-        config.n_threads = Some(crate::knob!("T", 1));
+        // One thread would queue the misses, and each further one slows a stream of writes.
+        config.n_threads = Some(2);
         config.mount_options = vec![
             MountOption::FSName(self.shared.tenant.to_string()),
             MountOption::Subtype("tidewell".into()),
@@ -142,7 +143,7 @@ impl Adapter {
     fn answer(&self, request: impl Future<Output = ()> + Send + 'static) {
         let mut request = Box::pin(request);
         if request.as_mut().now_or_never().is_none() {
-            self.files.shared.read_lanes[0].runtime.spawn(request);
+            self.files.shared.lane().spawn(request);
         }
     }
 
@@ -344,9 +345,6 @@ impl fuser::Filesystem for Adapter {
             }
             Err(errno) => reply.error(code(errno)),
         });
-        if crate::knob!("R", 1) > 0 {
-            self.busy_poll.await_request();
-        }
     }
 
     fn write(

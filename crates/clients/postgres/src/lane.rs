@@ -1,10 +1,9 @@
 //! A thread with a runtime and a client of its own, which is how the client library is fastest.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
-use std::time::Instant;
 
+use futures::FutureExt;
 use tidewell_client::{Client, ClientOptions, ReadConnections, Tenant};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
@@ -15,49 +14,16 @@ pub struct Lane {
     pub runtime: Handle,
     /// To be used only on `runtime`.
     pub tenant: Tenant,
-    activity: Arc<Activity>,
-}
-
-#[derive(Default)]
-struct Activity {
-    tasks: AtomicUsize,
-    stepped: tokio::sync::Notify,
-}
-
-impl Activity {
-    async fn poll(self: Arc<Self>) {
-        loop {
-            self.stepped.notified().await;
-            let began = Instant::now();
-            while began.elapsed().as_micros() < crate::knob!("S", 150) as u128 {
-                thread::yield_now();
-                tokio::task::yield_now().await;
-            }
-        }
-    }
+    /// Each unfinished task has a clone.
+    tasks: Arc<()>,
 }
 
 impl Lane {
-    pub fn tasks(&self) -> usize {
-        self.activity.tasks.load(Relaxed)
-    }
-
-    pub fn spawn<F: Future<Output = ()> + Send + 'static>(&self, task: impl FnOnce(Tenant) -> F) {
-        let (activity, task) = (self.activity.clone(), task(self.tenant.clone()));
-        activity.tasks.fetch_add(1, Relaxed);
-        self.runtime.spawn(async move {
-            activity.stepped.notify_one();
-            task.await;
-            activity.tasks.fetch_sub(1, Relaxed);
-        });
-    }
-
     /// The thread ends, and drops its tasks, once `stop` is cancelled.
     pub fn start(options: &Options, number: u64, stop: CancellationToken) -> Result<Lane, Error> {
         let client = ClientOptions {
             seed: options.client.seed.wrapping_add(number),
             read_connections: ReadConnections::PerServer(1),
-            packed_pages: crate::knob!("Z", 1) > 0,
             ..options.client.clone()
         };
         let tenant = Client::new(&options.url, client)?.tenant(&options.tenant);
@@ -69,9 +35,17 @@ impl Lane {
         };
         let runtime =
             start().map_err(|why| Error::Local(format!("cannot start a thread: {why}")))?;
-        let activity = Arc::<Activity>::default();
-        runtime.spawn(activity.clone().poll());
-        Ok(Lane { runtime, tenant, activity })
+        Ok(Lane { runtime, tenant, tasks: Arc::default() })
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let counted = self.tasks.clone();
+        self.runtime.spawn(task.map(|()| drop(counted)));
+    }
+
+    /// How many unfinished tasks it has beyond the four that it takes on without slowing down.
+    pub fn backlog(&self) -> usize {
+        (Arc::strong_count(&self.tasks) - 1).saturating_sub(4)
     }
 
     /// Runs some work with the lane's tenant, on the lane.

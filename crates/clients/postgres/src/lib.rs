@@ -17,15 +17,6 @@
 //!
 //! Nothing from `layout` to `files` waits or reaches the tenant.
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("PG_", $name)).map_or($default, |v| v.parse().unwrap())
-        });
-        *V
-    }};
-}
-pub(crate) use knob;
 mod busy_poll;
 mod commit;
 mod copy;

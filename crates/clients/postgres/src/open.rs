@@ -24,9 +24,8 @@ use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{Error, FileSystem};
 
-/// How many threads fetch pages, and how many take the kernel's requests. Fewer slow concurrent misses,
-/// and more slow a stream of writes.
-pub const READ_LANES: usize = 3;
+/// How many threads fetch pages.
+const READ_LANES: usize = 3;
 /// A write needs two pages at once, and those of concurrent writes must not displace each other.
 const MIN_CACHE_PAGES: usize = 128;
 
@@ -168,8 +167,7 @@ impl FileSystem {
         stop: DropGuard,
     ) -> Result<FileSystem, Error> {
         let start = |number| Lane::start(options, number as u64, stop.token().clone());
-        let read_lanes =
-            (0..crate::knob!("L", READ_LANES)).map(start).collect::<Result<Vec<_>, _>>()?;
+        let read_lanes = (0..READ_LANES).map(start).collect::<Result<Vec<_>, _>>()?;
         // Each lane learns the route now, so that it can read while the controllers are down.
         let connect = async move |tenant| read_header(&tenant, at).await;
         let connected = try_join_all(read_lanes[1..].iter().map(|lane| lane.run(connect)));

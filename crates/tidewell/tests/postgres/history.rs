@@ -79,7 +79,7 @@ async fn a_raised_horizon_stops_the_past_but_not_the_primary() {
     postgres.stop().await;
     let (past, postgres) = (rig.start("shop --at now").await, rig.start("shop").await);
 
-    // Nobody syncs this write, so the primary does not hear when it becomes durable.
+    // Nobody syncs this write, so it becomes durable without the primary having asked.
     let before = rig.state("shop", "ingested_lsn").await;
     std::fs::write(postgres.data.join("unsynced"), "x").unwrap();
     eventually("a cut", async || rig.state("shop", "ingested_lsn").await > before).await;
