@@ -13,10 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesOrdered;
 use tidewell_protocol::wire::{Flush, Marks, Operation, Response};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::resend_buffer::{Appends, NextAction};
 use super::sent_appends::{Outcome, has_changed_nothing};
@@ -126,7 +128,7 @@ impl SendTask {
     /// Keeps an append in flight for as long as there is log that the server lacks.
     async fn append_for_ever(&mut self) -> Result<Infallible, Error> {
         loop {
-            self.state.unsent().await;
+            self.in_doubt |= self.state.unsent_or_doubt().await;
             self.settle_doubt().await?;
             if let Some(Appends { first, pipelined, .. }) = self.state.next_appends() {
                 self.exchange(first, pipelined, APPEND_WAIT).await?;
@@ -182,13 +184,23 @@ impl SendTask {
             Timing { began: started, started, wait, deadline, was_overloaded: false }
         };
         let mut previous = self.state.progress().durable;
-        while let Some(Appends { first, pipelined, end }) = self.state.appends_after(previous) {
-            let timing = timing(&first, Duration::ZERO);
-            match self.ask(owner, first, pipelined, timing).await {
-                Err(Setback::Refused(error, _)) if error.code == ErrorCode::NotYetIngested => {}
-                _ => return,
+        let (mut in_flight, mut are_taken) = (FuturesOrdered::new(), true);
+        loop {
+            // The server inserts one while the next is on its way.
+            if are_taken
+                && in_flight.len() < 2
+                && let Some(Appends { first, pipelined, end }) = self.state.appends_after(previous)
+            {
+                let timing = timing(&first, Duration::ZERO);
+                in_flight.push_back(self.ask(owner, first, pipelined, timing));
+                previous = end;
+                continue;
             }
-            previous = end;
+            let Some(answer) = in_flight.next().await else { break };
+            are_taken &= matches!(answer, Err(Setback::Refused(error, _)) if error.code == ErrorCode::NotYetIngested);
+        }
+        if !are_taken {
+            return;
         }
         let nothing = Operation::Append {
             previous,
@@ -296,6 +308,15 @@ impl SendTask {
                 self.note(error).await?;
                 Box::pin(self.send_early(&owner)).await;
                 return Ok(());
+            }
+            // The other task may have no new log to send, and so would not find this owner.
+            Err(Setback::Refused(error, _))
+                if error.code == ErrorCode::NotYetIngested && self.role == Role::Saving =>
+            {
+                self.note(error).await?;
+                self.state.doubt_ingested();
+                let opened = self.state.wait(|it| it.generation >= owner.route.generation);
+                _ = Box::pin(timeout(APPEND_WAIT, opened)).await;
             }
             Err(Setback::Refused(error, _)) if has_changed_nothing(error.code) => {
                 // All earlier log has been saved, which the user should know on hearing of this.

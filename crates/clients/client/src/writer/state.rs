@@ -80,6 +80,7 @@ struct Guarded {
     refusal: Option<Error>,
     refusals: u64,
     sent: SentAppends,
+    is_doubted: bool,
 }
 
 impl Guarded {
@@ -150,6 +151,7 @@ impl WriterState {
                 refusal: None,
                 refusals: 0,
                 sent: SentAppends::default(),
+                is_doubted: false,
             }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
@@ -338,12 +340,25 @@ impl WriterState {
         _ = timeout(longest_pause, awaited).await;
     }
 
-    /// Waits until there is log that the server is not believed to hold.
-    pub async fn unsent(&self) {
-        while !self.guarded.lock().buffer.has_unsent() {
-            self.set_trouble(Role::Appending, None);
+    /// Waits until there is log that the server is not believed to hold, or until that belief is
+    /// [doubted](WriterState::doubt_ingested). Returns whether it is.
+    pub async fn unsent_or_doubt(&self) -> bool {
+        loop {
+            {
+                let mut guarded = self.guarded.lock();
+                if guarded.is_doubted || guarded.buffer.has_unsent() {
+                    return std::mem::take(&mut guarded.is_doubted);
+                }
+                guarded.troubles[Role::Appending as usize] = None;
+            }
             self.unsent.notified().await;
         }
+    }
+
+    /// Has the task that sends appends read the marks, because the tenant has a new owner.
+    pub fn doubt_ingested(&self) {
+        self.guarded.lock().is_doubted = true;
+        self.unsent.notify_one();
     }
 
     pub fn next_appends(&self) -> Option<Appends> {

@@ -17,6 +17,7 @@ use crate::server::{Server, open_to};
 use crate::wire::handler::Read;
 
 /// A request that may not wait still waits this long for an attach, so that writers need not poll.
+/// An append waits as long for the one before it, so that they need not send one at a time.
 const ATTACH_WAIT: Duration = Duration::from_millis(500);
 
 /// Carries out an append or a watch that has a wait of 0, if its tenant has not opened, and gives
@@ -39,7 +40,9 @@ pub async fn take_before_opening(
         Operation::Watch { .. } => Ok(()),
         Operation::Append { previous, end_digest, part: None, entries, .. } => {
             let (digest, end_digest) = (Some(previous.digest), Some(*end_digest));
-            let (entries, wait) = (entries.clone(), Duration::ZERO);
+            let (entries, wait) = (entries.clone(), ATTACH_WAIT);
+            // Appends that are sent together may be carried out by several tasks.
+            _ = tenant.wait_for_log(previous.lsn, wait).await;
             let append =
                 tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait);
             append.await.map(drop)
