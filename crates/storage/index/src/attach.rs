@@ -5,7 +5,10 @@
 //! owner that is still committing is equally short for every size of tenant. The chunks are read
 //! afterwards, when the former owner can no longer drop any of them.
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
+use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_resources::{Charge, Meter};
 use tidewell_store::{Store, Tries, Version};
 use tidewell_types::{Generation, IndexState, Nonce, Receipt, ServerId, TenantName};
@@ -18,7 +21,7 @@ use crate::index::{
 };
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
-use crate::stored::{Creation, Head, Indexes};
+use crate::stored::{Head, Indexes};
 
 /// How far a forced attach's generation may be behind this server's clock, which is read some time
 /// after the leader chose the generation by its own.
@@ -136,7 +139,9 @@ pub async fn attach(
         }
         let confirmed = match options.force {
             // The former owner has not used the number, and a rival's attach index is never deleted.
-            None if named_successor.is_some() => create(indexes, &root).await,
+            None if named_successor.is_some() => {
+                indexes.create_for_move(&root.header, &root.encode().into()).await.stored()
+            }
             None => create_attach_index(indexes, &root).await,
             Some(_) => Box::pin(create_forced_indexes(indexes, &mut root)).await,
         };
@@ -156,17 +161,17 @@ pub async fn attach(
     Err(AttachError::Contended)
 }
 
-/// Returns the ETag of the new index, if that is stored.
-async fn create(indexes: Indexes<'_>, root: &Root) -> Option<Version> {
-    match indexes.create(&root.header, &root.encode().into()).await {
-        Creation::Stored(version) => Some(version),
-        Creation::Taken(_) => None,
-    }
+/// The layers of the two commits that the former owner has made since its successor was warmed.
+/// `last_root` is as in [`AttachOptions`].
+pub fn last_layers(last_root: &[u8]) -> Vec<Arc<Layer>> {
+    let top = decode_root(last_root).map(|root| root.top).unwrap_or_default();
+    let deltas = top.iter().rev().take(2).take_while(|it| it.kind() == StratumKind::Delta);
+    deltas.flat_map(Stratum::tiles).map(|tile| tile.layer.clone()).collect()
 }
 
 /// Returns the ETag of the new index, if that has become the head.
 async fn create_attach_index(indexes: Indexes<'_>, root: &Root) -> Option<Version> {
-    let version = create(indexes, root).await?;
+    let version = indexes.create(&root.header, &root.encode().into()).await.stored()?;
     // The number may have been used and deleted long ago, so only a listing shows who won.
     let (head, _) = indexes.store.retry_forever(|| indexes.list_head()).await?;
     (head == root.header.number).then_some(version)

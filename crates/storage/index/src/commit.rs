@@ -318,7 +318,11 @@ pub(crate) async fn settle(
     header: &Header,
     object: &Payload,
 ) -> Result<Version, CommitError> {
-    let found = match indexes.create(header, object).await {
+    let creation = match header.successor {
+        Some(_) => indexes.create_for_move(header, object).await,
+        None => indexes.create(header, object).await,
+    };
+    let found = match creation {
         Creation::Stored(version) => return Ok(version),
         Creation::Taken(found) => *found,
     };

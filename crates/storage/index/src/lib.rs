@@ -44,7 +44,7 @@ pub mod testing;
 mod upgrade;
 mod upload;
 
-pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
+pub use attach::{AttachError, AttachOptions, Attached, Force, attach, last_layers};
 pub use backup::{
     AdoptOptions, Backup, BackupError, BackupProgress, BackupReport, ConfirmedHead, Pinner,
     ReplacedTenant, Witness, adopt, adopt_with, backup_url, find_eras, find_in_backup,

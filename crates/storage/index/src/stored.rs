@@ -47,6 +47,16 @@ pub(crate) enum Creation {
     Taken(Box<Found<Root>>),
 }
 
+impl Creation {
+    /// The ETag of the new index, if that is stored.
+    pub(crate) fn stored(self) -> Option<Version> {
+        match self {
+            Creation::Stored(version) => Some(version),
+            Creation::Taken(_) => None,
+        }
+    }
+}
+
 /// One name's indexes in the store.
 #[derive(Clone, Copy)]
 pub(crate) struct Indexes<'a> {
@@ -180,6 +190,12 @@ impl<'a> Indexes<'a> {
             return Err(Malformed("it is an index of another number"));
         }
         Ok(root)
+    }
+
+    /// [`Indexes::create`] for the two indexes of a planned move, for which appends wait. A copy that
+    /// is still on its way afterwards is like any attempt that has timed out.
+    pub(crate) async fn create_for_move(self, header: &Header, object: &Payload) -> Creation {
+        Box::pin(self.store.hedge(|| self.create(header, object))).await
     }
 
     /// Sends an index object until the store settles whether it is stored (rule 3).

@@ -22,6 +22,10 @@ impl Hedging {
     /// Counts a read, and says after how long it is slow.
     pub(crate) fn begin(&mut self) -> Duration {
         self.saved = (self.saved + self.share).min(MOST_SAVED);
+        self.threshold()
+    }
+
+    pub(crate) fn threshold(&self) -> Duration {
         Duration::from_secs_f64(self.threshold_seconds)
     }
 

@@ -103,7 +103,11 @@ impl Metrics {
         registry.register("cost_dollars", "What S3 would charge for them", self.dollars.clone());
         registry.register("read_bytes", "Bytes read from the store", self.read_bytes.clone());
         registry.register("written_bytes", "Bytes written to it", self.written_bytes.clone());
-        registry.register("hedges", "Second requests for slow reads", self.hedges.clone());
+        registry.register(
+            "hedges",
+            "Second requests for slow reads and moves",
+            self.hedges.clone(),
+        );
         let help = "How far the server's clock was from the store's at the last write";
         registry.register("clock_skew_seconds", help, self.clock_skew_seconds.clone());
         let help = "1 if the store accepted a write with a wrong checksum at start-up";

@@ -107,6 +107,19 @@ impl Store {
         if body.object_bytes < range.end { Err(Failure::Missing) } else { Ok(body) }
     }
 
+    /// Runs `work`, and a second copy if that takes as long as a slow read. The first to end wins.
+    ///
+    /// No budget limits this, so it is only for rare requests that hold up all of a tenant's others.
+    pub async fn hedge<F: Future>(&self, work: impl Fn() -> F) -> F::Output {
+        let threshold = self.0.hedging.lock().threshold();
+        let second = async {
+            tokio::time::sleep(threshold).await;
+            self.0.metrics.hedges.inc();
+            work().await
+        };
+        tokio::select! { biased; outcome = work() => outcome, outcome = second => outcome }
+    }
+
     /// Runs `get`, and if it is slow runs it a second time and takes the first answer.
     async fn hedged<F>(&self, request: Request<'_>, get: impl Fn() -> F) -> Result<Bytes, Failure>
     where

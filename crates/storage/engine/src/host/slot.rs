@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join;
 use tidewell_index::{Attached, Committer, HeadChecker, Sweeper};
 use tidewell_protocol::control::{Attach, Commit, EncodedRoot, Outcome, Purpose, RestoreSource};
 use tidewell_types::{Error, Generation, IndexState, Receipt, ServerId, TenantName};
@@ -149,8 +150,9 @@ impl Host {
     }
 
     /// Attaches, and commits the leader's change if it orders one.
-    async fn establish(&self, slot: &Arc<Slot>) -> Option<Box<Committer>> {
-        let attached = match self.verify_and_attach(slot).await {
+    async fn establish(self: &Arc<Self>, slot: &Arc<Slot>) -> Option<Box<Committer>> {
+        let ((), attached) = join(self.warm_last_layers(slot), self.verify_and_attach(slot)).await;
+        let attached = match attached {
             Ok((confirmed, outcome)) => {
                 _ = slot.attach_outcome.set(outcome);
                 match confirmed {

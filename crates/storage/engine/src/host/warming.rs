@@ -7,12 +7,15 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use tidewell_index::last_layers;
 use tidewell_layer::{Layer, LayerId};
-use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
-use tidewell_types::{Error, Incarnation, TenantName};
-use tokio::time::{Instant, sleep_until};
+use tidewell_protocol::control::{EncodedRoot, Obstacle, WARM_LIMIT};
+use tidewell_types::{Error, Incarnation, SERVING_LEASE, TenantName};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Host;
+use super::slot::Slot;
 use crate::heat;
 
 /// This allows for the warming and a slow last flush. A move that takes longer starts colder.
@@ -39,6 +42,18 @@ impl Host {
         let note = |layers| self.note_warmed(&tenant, layers);
         let no_room = heat::warm(&self.context, &tenant, incarnation, limit, note).await?;
         Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string(), is_stopping: false }))
+    }
+
+    /// Loads the layers that the former owner has written since, while the slot's attach is on its way.
+    /// Every read needs them, and the former owner still answers. So the attach waits a little for them.
+    pub(super) async fn warm_last_layers(self: &Arc<Self>, slot: &Slot) {
+        let root = slot.last_root.lock().as_ref().and_then(EncodedRoot::decode);
+        let layers = root.map(|it| last_layers(&it)).unwrap_or_default();
+        if !layers.is_empty() {
+            self.note_warmed(&slot.name, layers.clone());
+            let loads = join_all(layers.iter().map(|layer| self.context.cache.table(layer)));
+            _ = timeout(SERVING_LEASE / 4, loads).await;
+        }
     }
 
     fn note_warmed(self: &Arc<Self>, tenant: &TenantName, layers: Vec<Arc<Layer>>) {
