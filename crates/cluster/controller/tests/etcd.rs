@@ -3,6 +3,8 @@
 mod etcd_faults;
 mod scripted;
 
+use std::time::Duration;
+
 use serde_json::json;
 use tempfile::TempDir;
 use tidewell_controller::{Etcd, Life, Records, Standing, Storage, StorageError, TenantRecord};
@@ -12,6 +14,8 @@ use self::scripted::rig::{Rig, TIMELESS};
 
 /// Longer than any test, so that a busy machine ends no term.
 const LEASE_SECONDS: u32 = 3600;
+/// `/test/leader` in base 64.
+const LEADER_KEY: &str = "L3Rlc3QvbGVhZGVy";
 
 struct Backend {
     etcd: tidewell_local::Etcd,
@@ -32,16 +36,13 @@ impl Backend {
 
     /// Does to the leader what the end of its lease would, without its knowing.
     async fn depose(&self) {
+        self.post("kv/deleterange", json!({"key": LEADER_KEY})).await;
+    }
+
+    async fn post(&self, path: &str, body: serde_json::Value) -> serde_json::Value {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let request = http.post(format!("{}/v3/kv/deleterange", self.etcd.urls()));
-        // "/test/leader"
-        request
-            .json(&json!({"key": "L3Rlc3QvbGVhZGVy"}))
-            .send()
-            .await
-            .unwrap()
-            .error_for_status()
-            .unwrap();
+        let request = http.post(format!("{}/v3/{path}", self.etcd.urls())).json(&body);
+        request.send().await.unwrap().error_for_status().unwrap().json().await.unwrap()
     }
 }
 
@@ -128,4 +129,26 @@ async fn nobody_leads_beside_a_leader_that_a_wiped_etcd_has_forgotten() {
         }
     };
     assert!(why.contains("could still be running"), "{why}");
+}
+
+#[tokio::test]
+async fn a_dead_leader_is_replaced_after_its_own_lease_however_long_etcd_would_keep_its_key() {
+    let backend = Backend::new().await;
+    let open = || {
+        let members = backend.etcd.urls().parse().unwrap();
+        Etcd::new(&Default::default(), members, "/test", 3).unwrap()
+    };
+    let (mut leader, mut follower) = (open().without_earlier_leader(), open());
+    while !matches!(campaign(&mut leader, "dead").await, Standing::Leader(_)) {}
+    let key = backend.post("kv/range", json!({"key": LEADER_KEY})).await;
+    drop(leader);
+
+    let takeover = async {
+        while !matches!(follower.campaign("new").await, Ok(Standing::Leader(_))) {
+            follower.suspect_leader().await;
+            backend.post("lease/keepalive", json!({"ID": key["kvs"][0]["lease"]})).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), takeover).await.expect("nobody leads");
 }

@@ -4,8 +4,10 @@
 //! holds the [`TermNote`]. A renewal only reads, so a term does not depend on etcd's disks.
 //!
 //! A follower that cannot reach the leader challenges the note. That starts its count of the lease
-//! before etcd drops the key, so a crash costs one lease and not two. A living leader just clears the
-//! challenge. Writes hold up reads on a slow disk, so one silence costs one challenge and one answer.
+//! before etcd drops the key, so a crash costs one lease and not two. The follower then drops the key
+//! itself. A living leader just clears the challenge.
+//!
+//! Writes hold up reads on a slow disk, so one silence costs one challenge and one answer.
 
 use std::time::Duration;
 
@@ -83,6 +85,11 @@ impl Election {
         loop {
             let (suspensions, asked) = (SuspendDetector::new(self.clocks), Instant::now());
             let Look { leader, seen, is_clear } = self.look().await?;
+            if let Some(lease_id) = self.vacancy.lapsed_holder()
+                && self.gateway.revoke(lease_id).await.is_ok()
+            {
+                continue;
+            }
             if let Some(leader) = leader {
                 if !std::mem::take(&mut self.is_suspected) {
                     self.challenged_term = None;

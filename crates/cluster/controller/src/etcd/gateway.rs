@@ -171,7 +171,7 @@ impl Gateway {
         if ttl > time.as_secs() as i64 {
             tracing::warn!(
                 granted_seconds = ttl,
-                "etcd grants no lease as short as --lease-seconds, so a takeover will take longer; \
+                "etcd grants no lease as short as --lease-seconds, so a takeover may take longer; \
                  its shortest is 1.5 times its --election-timeout"
             );
         }

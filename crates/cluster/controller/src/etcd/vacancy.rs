@@ -90,6 +90,14 @@ impl Vacancy {
         self.last.map(|look| look.seen)
     }
 
+    /// The etcd lease of the leader's key, if the last read found a challenge that has been unanswered
+    /// for a whole lease. That leader can no longer act, but etcd may keep its key for another 0.5 s.
+    pub(super) fn lapsed_holder(&self) -> Option<i64> {
+        let Look { asked, seen, clear_at } = self.last?;
+        let note = seen.note.filter(|note| note.is_challenged && clear_at <= asked)?;
+        seen.holder.filter(|&holder| holder == note.lease_id)
+    }
+
     /// Takes in a read, and says whether this controller may claim the leader's key. The claim must
     /// be conditional on the note being unchanged.
     pub(super) fn observe(&mut self, read: Range<Instant>, seen: Observation) -> bool {

@@ -10,9 +10,7 @@ use crate::{Backend, campaign, records};
 
 impl Backend {
     pub(super) async fn call(&self, path: &str, body: Value) -> Value {
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let request = http.post(format!("{}/v3/kv/{path}", self.etcd.urls())).json(&body);
-        request.send().await.unwrap().error_for_status().unwrap().json().await.unwrap()
+        self.post(&format!("kv/{path}"), body).await
     }
 
     async fn put(&self, key: &str, value: &[u8]) {
