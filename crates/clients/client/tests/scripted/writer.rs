@@ -1,5 +1,6 @@
 //! The log writer: what it sends, keeps, resends and reports.
 
+mod early;
 mod lookups;
 mod parts;
 mod refusals;

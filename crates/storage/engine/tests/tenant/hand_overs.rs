@@ -1,5 +1,6 @@
 //! A planned move is one commit of the old owner, and needs no leader once that has been ordered.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
@@ -65,7 +66,7 @@ fn successors_order(answer: Outcome) -> Attach {
 }
 
 #[test]
-fn a_move_takes_one_put_from_each_server_and_no_read() {
+fn a_move_takes_one_put_from_each_server_and_reads_only_the_last_layer_meanwhile() {
     for has_wal in [true, false] {
         simulate(async move {
             let server = Server::new(Setup::manual());
@@ -82,14 +83,46 @@ fn a_move_takes_one_put_from_each_server_and_no_read() {
             let attached = target.host.attach(order).await;
             assert!(matches!(attached, Ok(Outcome::Attached { .. })), "{attached:?}");
             let requests = [server.bucket.take_log(), target.bucket.take_log()].concat();
-            assert_eq!(Vec::from_iter(requests.iter().map(|it| it.kind)), [Kind::Put; 2]);
+            let count = |kind| requests.iter().filter(|it| it.kind == kind).count();
+            assert_eq!([count(Kind::Put), count(Kind::Get), requests.len()], [2, 1, 3]);
 
             target.list("a", Some(2));
             owner.tenant = target.find().await.unwrap();
             assert_eq!(owner.tenant.progress().durable, owner.end());
+            owner.check_at(owner.tip()).await;
+            assert_eq!(target.bucket.take_log(), []);
             owner.check_history().await;
         });
     }
+}
+
+#[test]
+fn a_move_waits_neither_for_one_slow_put_of_each_server_nor_for_long_for_its_last_layer() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let target = server.neighbour();
+        let mut owner = server.create_leased("a").await;
+        owner.fill(0..4).await;
+        let slow = [&server, &target].map(|it| {
+            let puts = AtomicUsize::new(0);
+            it.bucket.hold(move |it| {
+                it.kind == Kind::Get || it.is_index_put() && puts.fetch_add(1, SeqCst) == 0
+            })
+        });
+        server.list("a", Some(1));
+        let began = Instant::now();
+        let order = successors_order(server.hand_over(1, Some(TARGET)).await);
+        let attached = target.host.attach(order).await;
+        assert!(matches!(attached, Ok(Outcome::Attached { .. })), "{attached:?}");
+        assert!(began.elapsed() < SERVING_LEASE / 2, "{:?}", began.elapsed());
+
+        drop(slow);
+        target.list("a", Some(2));
+        owner.tenant = target.find().await.unwrap();
+        owner.check_history().await;
+        owner.fill(4..8).await;
+        owner.flush().await;
+    });
 }
 
 #[test]

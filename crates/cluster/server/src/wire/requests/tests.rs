@@ -2,6 +2,7 @@
 //!
 //! Every file that is opened for reading is a pipe to which nobody writes.
 
+mod before_opening;
 mod lists;
 mod outage;
 mod refusals;
