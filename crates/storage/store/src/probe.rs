@@ -168,7 +168,14 @@ impl Store {
     /// Tries the store out. It fails as [`Store::prove_conditions`] does, or if the store would keep
     /// a garbled upload, lists wrongly or refuses a kind of request. It waits out any other fault.
     pub async fn probe(&self) -> Result<Checksums, ProbeError> {
-        self.list_page(None, PARTS_PREFIX, None, Tries::UntilDenied).await?;
+        let list = |tries| self.list_page(None, PARTS_PREFIX, None, tries);
+        // In an outage that listing pauses for seconds, and a server that is starting has no other
+        // requests to notice the end. These go at the outage's pace.
+        let watch = async {
+            self.pause(u32::MAX).await;
+            while list(Tries::Few).await.is_err() {}
+        };
+        tokio::select! { biased; listed = list(Tries::UntilDenied) => drop(listed?), () = watch => {} }
         let put = || self.bucket().put(KEY, wrong_payload(), Condition::None);
         let conditions_and_range = async {
             self.prove_conditions().await?;
