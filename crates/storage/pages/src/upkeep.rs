@@ -67,6 +67,11 @@ impl PageTable {
         self.owner.imaging.store(lsn.map_or(u64::MAX, |lsn| lsn.0), Release);
     }
 
+    /// That LSN, or else the highest.
+    pub fn imaging(&self) -> Lsn {
+        Lsn(self.owner.imaging.load(Acquire))
+    }
+
     /// Stops vouching for the changes up to `lsn`, which the layers have or are about to get.
     pub fn raise_floor(&self, lsn: Lsn) {
         self.owner.raise_floor(lsn);

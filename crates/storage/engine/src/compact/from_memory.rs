@@ -18,6 +18,7 @@ use tidewell_store::Priority;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Record};
 
 use super::image::{ImageWriter, PageImage, spans_of};
+use super::imaging::Imaging;
 use super::plan::BYTES_PER_READ;
 use super::requester::Requester;
 use super::scan::{Scan, ScanInput};
@@ -53,9 +54,9 @@ enum Beginning {
     Layers(PageImage, Lsn),
 }
 
-/// The inputs of one turn. While it lives, the table keeps the versions at the new images' position,
-/// unless memory is short, and its floor does not fall.
+/// The inputs of one turn.
 pub struct FromMemory<'a> {
+    _claim: Imaging<'a>,
     turn: &'a Turn<'a>,
     table: &'a PageTable,
     old: Option<&'a Stratum>,
@@ -65,30 +66,21 @@ pub struct FromMemory<'a> {
     end: Lsn,
 }
 
-impl Drop for FromMemory<'_> {
-    fn drop(&mut self) {
-        self.table.note_imaging(None);
-        *self.turn.attachment.reader.imaging_at.lock() = None;
-    }
-}
-
 impl<'a> FromMemory<'a> {
     /// `None` if the deltas must be scanned, or if that is cheaper.
     pub async fn begin(
         turn: &'a Turn<'a>,
+        claim: Option<Imaging<'a>>,
         old: Option<&'a Stratum>,
         deltas: &'a [Stratum],
     ) -> Option<FromMemory<'a>> {
         let (reader, start, end) =
             (&turn.attachment.reader, deltas[0].start(), deltas.last()?.end());
-        {
-            let mut imaging_at = reader.imaging_at.lock();
-            let is_possible = imaging_at.is_none() && reader.pages.floor() <= start;
-            *imaging_at =
-                Some((is_possible && turn.requester != Requester::Operator).then_some(end)?);
-        }
-        reader.pages.note_imaging(Some(end));
-        let memory = FromMemory { turn, table: &reader.pages, old, deltas, start, end };
+        let claim = claim.or_else(|| Imaging::claim(reader, start));
+        let claim = claim.filter(|_| turn.requester != Requester::Operator)?;
+        claim.move_to(end);
+        let memory =
+            FromMemory { _claim: claim, turn, table: &reader.pages, old, deltas, start, end };
         memory.is_cheaper().await.then_some(memory)
     }
 

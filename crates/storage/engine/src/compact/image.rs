@@ -10,6 +10,7 @@ use tidewell_pages::{BaseKind, Cursor};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
 
 use super::from_memory::{FromMemory, Stopped};
+use super::imaging::Imaging;
 use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Halt, Turn, Unreadable};
@@ -26,6 +27,7 @@ const MOST_PACKED_ZEROS_BYTES: usize = 128;
 /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
 pub async fn write_images(
     turn: &Turn<'_>,
+    claim: Option<Imaging<'_>>,
     output: &mut RunWriter<'_>,
     base: Option<&Stratum>,
     deltas: &[Stratum],
@@ -34,7 +36,7 @@ pub async fn write_images(
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
     let mut writer = ImageWriter { output, turn, lsn, work: 0 };
-    if let Some(memory) = FromMemory::begin(turn, base, deltas).await {
+    if let Some(memory) = FromMemory::begin(turn, claim, base, deltas).await {
         turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
         match memory.write(&mut writer, from).await? {
             Stopped::Done => return Ok(None),
@@ -174,7 +176,7 @@ impl ImageWriter<'_, '_> {
         self.work += PAGE_WORK + image.versions as usize;
         if self.work >= RECORDS_PER_SLICE {
             self.work = 0;
-            context.give_way().await;
+            self.turn.give_way().await;
         }
         self.output.audit_if_due(self.turn, page).await?;
         let (changed_at, is_new) = (image.changed_at, image.contents.is_some());

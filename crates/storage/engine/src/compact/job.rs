@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::JobProgress;
+use super::imaging::Imaging;
 use super::plan::{BYTES_PER_READ, Plan};
 use super::requester::Requester;
 use super::scheduler::JobPermit;
@@ -57,12 +58,15 @@ struct Job<'a> {
     patience: Duration,
     /// How many turns in a row have stalled.
     stalls: u32,
-    /// For the first turn, if it was admitted as it was planned.
-    permit: Option<JobPermit<'a>>,
+    first_turn: FirstTurn<'a>,
 }
 
 /// What a job that was admitted as it was planned has for its first turn.
-pub type FirstTurn<'a> = Option<JobPermit<'a>>;
+#[derive(Default)]
+pub struct FirstTurn<'a> {
+    permit: Option<JobPermit<'a>>,
+    claim: Option<Imaging<'a>>,
+}
 
 /// Waits for the first turn of the job that `next_plan` gives, unless it gives none. It plans again
 /// as it waits, so that one job covers the flushes that arrive meanwhile. Otherwise a long queue would
@@ -71,15 +75,26 @@ pub async fn plan_first_turn(
     attachment: &Attachment,
     mut next_plan: impl FnMut() -> Option<Plan>,
 ) -> Option<(Plan, FirstTurn<'_>)> {
-    let due_at = Instant::now();
+    let (reader, due_at, mut claim) = (&attachment.reader, Instant::now(), None);
     loop {
-        let plan = next_plan()?;
-        if plan.inputs().next().is_none() {
-            return Some((plan, FirstTurn::default()));
+        let (durable, plan) = (attachment.progress().durable.lsn, next_plan()?);
+        let Some(end) = plan.end() else { return Some((plan, FirstTurn::default())) };
+        claim = match &plan {
+            Plan::Image { deltas, .. } if end >= durable => {
+                claim.or_else(|| Imaging::claim(reader, deltas[0].start()))
+            }
+            _ => None,
+        };
+        if let Some(claim) = &claim {
+            if end < reader.pages.imaging() && due_at.elapsed() < STALL {
+                Box::pin(attachment.wait_for_commit(due_at + STALL, durable)).await.ok()?;
+                continue;
+            }
+            claim.move_to(end);
         }
         let bytes = Buffers::wanted_bytes(plan.input_bytes());
         if let Some(permit) = try_admit(attachment, bytes, Requester::Server, due_at).await {
-            return Some((plan, Some(permit)));
+            return Some((plan, FirstTurn { permit: Some(permit), claim }));
         }
     }
 }
@@ -102,7 +117,7 @@ pub async fn run<'a>(
     attachment: &'a Attachment,
     plan: &Plan,
     requester: Requester,
-    permit: FirstTurn<'a>,
+    first_turn: FirstTurn<'a>,
     superseded: BoxFuture<'_, ()>,
 ) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
@@ -146,7 +161,7 @@ pub async fn run<'a>(
         refused: Vec::new(),
         patience: STALL,
         stalls: 0,
-        permit,
+        first_turn,
     };
     let failure = match select(pin!(job.write()), superseded).await {
         Either::Left((Ok(()), _)) => None,
@@ -246,12 +261,14 @@ impl<'a> Job<'a> {
         let patience = if is_patient { self.patience } else { STALL };
         let turn = &Turn::begin(self.attachment, self.requester, permit.bytes(), self.progress);
         self.output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
-        let (output, from) = (&mut self.output, self.next_page);
+        let (output, from, claim) =
+            (&mut self.output, self.next_page, self.first_turn.claim.take());
         let work = Box::pin(async {
             let outcome = match self.plan {
                 Plan::Image { base, deltas } => {
                     let next =
-                        image::write_images(turn, output, base.as_ref(), deltas, from).await?;
+                        image::write_images(turn, claim, output, base.as_ref(), deltas, from)
+                            .await?;
                     next.map_or(Ok(()), |page| Err(Halt::Paused(page)))
                 }
                 plan => {
@@ -287,10 +304,10 @@ impl<'a> Job<'a> {
     async fn admit(&mut self) -> JobPermit<'a> {
         let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
-            if let Some(permit) = self.permit.take() {
+            if let Some(permit) = self.first_turn.permit.take() {
                 return permit;
             }
-            self.permit =
+            self.first_turn.permit =
                 try_admit(self.attachment, self.wanted_bytes, self.requester, due_at).await;
         }
     }

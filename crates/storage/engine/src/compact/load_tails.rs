@@ -143,6 +143,6 @@ async fn load(attachment: &Attachment) -> Result<bool, Unreadable> {
         context.memory_wanted.notify_one();
     }
     // An image job that has found the floor low enough relies on its never falling.
-    let imaging_at = attachment.reader.imaging_at.lock();
-    Ok(imaging_at.is_none().then(|| table.finish_load(stretch.start)).is_some())
+    let is_imaging = attachment.reader.is_imaging.lock();
+    Ok((!*is_imaging).then(|| table.finish_load(stretch.start)).is_some())
 }

@@ -13,6 +13,7 @@ pub mod buffers;
 pub mod depth;
 mod from_memory;
 mod image;
+mod imaging;
 pub mod inline_run;
 mod job;
 pub mod load_tails;

@@ -209,7 +209,7 @@ impl<'a> Input<'a> {
                     || self.versions_this_turn >= RECORDS_PER_SLICE
                 {
                     self.versions_this_turn = 0;
-                    context.give_way().await;
+                    turn.give_way().await;
                 }
             } else if let (Some(Window { blocks, load }), Some(OpenLayer { layer, excerpt, .. })) =
                 (self.next_window.take(), &self.open)

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewell_cache::Error;
 use tidewell_layer::{Layer, ObjectName};
 use tidewell_resources::Meter;
@@ -92,7 +93,8 @@ pub struct Turn<'a> {
     memory_bytes: u64,
     /// `None` if its memory covers its buffers, however much it writes.
     output_allowance: Option<u64>,
-    began: Instant,
+    /// Its pauses for flushes move this on. They are every job's, and so no reason to change jobs.
+    began: Mutex<Instant>,
     /// When its first page was done. Until then it opens its inputs, which every turn must do anew.
     working_since: OnceLock<Instant>,
     /// Since [`Turn::stalled`] last looked.
@@ -123,7 +125,7 @@ impl<'a> Turn<'a> {
             table_copies: &job.table_copies,
             requester,
             memory_bytes,
-            began: Instant::now(),
+            began: Instant::now().into(),
             working_since: OnceLock::new(),
             has_advanced: false.into(),
             has_begun_page: false.into(),
@@ -146,7 +148,7 @@ impl<'a> Turn<'a> {
     }
 
     pub fn elapsed(&self) -> Duration {
-        self.began.elapsed()
+        self.began.lock().elapsed()
     }
 
     /// Whether it should end here, when `output` has all the pages below `page`.
@@ -199,6 +201,19 @@ impl<'a> Turn<'a> {
     /// Whether the work that is optional would now delay somebody.
     fn is_in_a_hurry(&self) -> bool {
         is_urgent(self.attachment) || self.is_over()
+    }
+
+    /// Lets other tasks have the thread. While every turn for flushes is taken, a job of the server's own
+    /// also queues behind the flushes that wait: late images cost misses, but late flushes stop the WAL.
+    pub async fn give_way(&self) {
+        let context = &self.attachment.context;
+        context.give_way().await;
+        if self.requester == Requester::Server && context.flush_turns.available_permits() == 0 {
+            let paused_at = Instant::now();
+            drop(Box::pin(context.flush_turns.acquire()).await);
+            let began = &mut *self.began.lock();
+            *began = Instant::now().min(*began + paused_at.elapsed());
+        }
     }
 
     pub fn note_progress(&self) {

@@ -77,7 +77,8 @@ pub struct Context {
     /// Held by the one large flush that may take the log past its limit. It is taken after a flush's turn.
     pub flush_over_limit: Arc<tokio::sync::Mutex<()>>,
 
-    // No job holds one of these while it waits for another, so none can deadlock.
+    // A compaction may wait for a flush's turn. No other job holds one of these while it waits for
+    // another, so none can deadlock.
     pub flush_turns: Semaphore,
     /// For counting the pages of a tenant, which loads its tables.
     pub page_count_turns: Semaphore,

@@ -44,8 +44,8 @@ pub struct Reader {
     pub pages: PageTable,
     pub watermark: ReadWatermark,
     pub traffic: TrafficCounter,
-    /// The position of the images that are being made from the page table.
-    pub imaging_at: Mutex<Option<Lsn>>,
+    /// Whether an image job has a claim on the page table.
+    pub is_imaging: Mutex<bool>,
     pub tail_load: TailLoad,
     pub write_around: Arc<WriteAround>,
     /// The reads that are waiting for the disk or the store.
@@ -66,7 +66,7 @@ impl Reader {
             view: ArcSwap::from_pointee(View::of_saved(index)),
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),
             traffic: TrafficCounter::default(),
-            imaging_at: Mutex::default(),
+            is_imaging: Mutex::default(),
             tail_load: TailLoad::default(),
             write_around: Arc::default(),
             storage_reads: TaskTracker::new(),

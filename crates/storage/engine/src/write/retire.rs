@@ -52,9 +52,9 @@ pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error>
 /// Whether reads and image jobs have passed the oldest recent memtable, which ends at `end`, or else the
 /// tenant cannot afford to wait for them. It may keep as much of the memory for late reads as is still free.
 fn is_due(attachment: &Attachment, end: Lsn) -> bool {
-    let Reader { context, watermark, view, imaging_at, .. } = &attachment.reader;
+    let Reader { context, watermark, view, pages, .. } = &attachment.reader;
     watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
-    let needed = watermark.get().min(imaging_at.lock().unwrap_or(end));
+    let needed = watermark.get().min(pages.imaging());
     let recent = &view.load().recent;
     let frozen = recent.iter().filter(|layer| layer.end().is_some());
     needed >= end

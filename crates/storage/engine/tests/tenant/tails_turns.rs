@@ -1,10 +1,11 @@
-//! An image job from tails that gives way goes on from its tails, wherever its turn has ended.
+//! When an image job from tails begins and gives way. It goes on from its tails, wherever its turn has ended.
 
 use std::collections::BTreeSet;
 
 use tidewell_index::testing::Logged;
 use tidewell_layer::StratumKind;
 use tidewell_types::{Lsn, TenantSettings};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use crate::checked::Checked;
@@ -122,4 +123,65 @@ fn images_from_tails_are_exact_although_bases_change_or_are_evicted_between_turn
             assert_exact_in_the_bucket(server, tenants).await;
         });
     }
+}
+
+/// A tenant with images, whose pages are all cached, and which is due for the next images.
+async fn cached_and_due(server: &Server) -> Checked {
+    let mut checked = Checked::create(server, "due").await;
+    checked.fill(0..PAGES).await;
+    checked.compact().await;
+    checked.check_at(checked.tip()).await;
+    for _ in 0..6 {
+        checked.fill(0..PAGES / 4).await;
+        checked.touch(0..PAGES).await;
+        checked.flush().await;
+    }
+    checked
+}
+
+#[test]
+fn images_come_from_memory_although_the_table_has_moved_on_to_a_flush_that_is_not_committed() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_disk().without_inline_layers());
+        let mut checked = cached_and_due(&server).await;
+        let upload = server.hold_next_upload();
+        checked.fill(0..PAGES).await;
+        let commit_late = async {
+            sleep(5 * SECOND).await;
+            server.bucket.take_log();
+            server.host.pause_compaction(false);
+            sleep(SECOND).await;
+            upload.release();
+        };
+        tokio::join!(checked.flush(), commit_late);
+        settle().await;
+        assert_eq!(server.metric("image_base_reads_total"), 0);
+        assert_eq!((depth(&checked), server.metric("images_from_tails_total")), (0, 1));
+        assert_exact_in_the_bucket(server, vec![checked]).await;
+    });
+}
+
+#[test]
+fn an_image_job_pauses_while_flushes_have_all_their_turns() {
+    simulate(async {
+        let setup = Setup::manual().without_disk().with(|config| config.concurrent_flushes = 1);
+        let server = Server::new(setup);
+        let (due, mut busy) =
+            (cached_and_due(&server).await, Checked::create(&server, "busy").await);
+        settle().await;
+        busy.fill(0..2 * PAGES).await;
+        let (flushes, began) = (server.metric("flushes_total"), server.redo.calls());
+        let count_during_flush = async {
+            server.host.pause_compaction(false);
+            while server.metric("flushes_total") == flushes {
+                yield_now().await;
+            }
+            server.redo.calls() - began
+        };
+        let (_, during_flush) = tokio::join!(busy.flush(), count_during_flush);
+        settle().await;
+        assert_eq!(depth(&due), 0);
+        let in_all = server.redo.calls() - began;
+        assert!(during_flush < in_all / 4, "{during_flush} of {in_all}");
+    });
 }
