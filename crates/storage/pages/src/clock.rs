@@ -16,10 +16,11 @@ use tidewell_types::Lsn;
 
 use crate::entry::Entry;
 use crate::pool::{Leaves, PagePool, position_in};
-use crate::span::Span;
+use crate::span::{Base, Span};
 
-/// The threshold settles where one in this many candidates is evicted.
-const CANDIDATES_PER_EVICTION: i32 = 24;
+/// The threshold settles where the hand passes one candidate for each so many bytes that it frees. That is
+/// 23 for a base, and one or two for a short tail, so freeing a megabyte always takes about as long.
+const FREED_BYTES_PER_CANDIDATE: usize = 176;
 /// The threshold doubles once this many candidates in a row have stayed, or a quarter of a small pool's.
 const CANDIDATES_PER_DOUBLING: u64 = 8192;
 /// In reads for each byte. Nothing that has never been read is worth more.
@@ -77,8 +78,9 @@ impl Hand {
         is_rejected
     }
 
-    fn note_eviction(&mut self) {
-        let threshold = self.threshold / self.step.powi(CANDIDATES_PER_EVICTION - 1);
+    fn note_eviction(&mut self, bytes: usize) {
+        let candidates = (bytes / FREED_BYTES_PER_CANDIDATE).max(1);
+        let threshold = self.threshold / self.step.powi(candidates as i32);
         (self.threshold, self.barren_buckets) = (threshold.max(LEAST_THRESHOLD), 0);
     }
 }
@@ -139,7 +141,9 @@ impl PagePool {
         let (owner, entries) = (leaves[position].owner.clone(), leaves[position].entries());
         let [trimmed, flushed, floor] =
             [&owner.trimmed, &owner.flushed, &owner.floor].map(|lsn| Lsn(lsn.load(Acquire)));
-        let imaged = flushed.min(Lsn(owner.imaging.load(Acquire)));
+        // The next images may be made at the flushed LSN. Unless the owner spills, it has those bases on the disk.
+        let spilled = if owner.spill.get().is_some() { flushed } else { Lsn(u64::MAX) };
+        let imaged = spilled.min(Lsn(owner.imaging.load(Acquire)));
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
         let (mut trimmed_bytes, mut shed_bytes) = (0, 0);
@@ -160,11 +164,11 @@ impl PagePool {
                 if span.start > flushed {
                     break;
                 }
-                let Some(base) = &span.base else { continue };
+                let Some(bytes) = span.base.as_ref().map(Base::memory_bytes) else { continue };
                 let reads = if index < needed { worth * REPLACED_WORTH } else { worth };
-                if hand.rejects(reads, base.memory_bytes()) {
+                if hand.rejects(reads, bytes) {
                     span.evict_base(Some(&*owner).filter(|_| index >= needed));
-                    hand.note_eviction();
+                    hand.note_eviction(bytes);
                 }
             }
             if had_base {
@@ -177,7 +181,7 @@ impl PagePool {
                 }
                 records => f32::max(records, 1.0),
             };
-            let bytes = size_of::<Entry>() + spans().map(Span::tail_bytes).sum::<usize>();
+            let bytes = size_of::<Entry>() + spans().map(Span::tail_capacity).sum::<usize>();
             if !hand.rejects(worth * spared, bytes) {
                 return true;
             }
@@ -186,7 +190,7 @@ impl PagePool {
             shed_bytes += freed_bytes;
             self.shed_tails.fetch_add((freed_bytes > 0).into(), Relaxed);
             if freed_bytes > 0 || !entry.holds_anything() {
-                hand.note_eviction();
+                hand.note_eviction(freed_bytes);
             }
             entry.holds_anything()
         });

@@ -147,7 +147,17 @@ impl Entry {
 
     /// Frees every record up to `lsn` and the bases beneath them, as [`Entry::trim`] does.
     pub fn shed(&mut self, arena: &Arena, lsn: Lsn) -> Result<usize, Damaged> {
-        self.split(arena, lsn)?;
+        // Most tails go whole or stay whole, which the entry can tell without a look at their cold memory.
+        if self.changed_at <= lsn && self.newest.records > 0 {
+            let all = std::mem::replace(
+                &mut self.newest,
+                Span::new(self.changed_at, Origin::Cached, None),
+            );
+            return Ok(all.tail_bytes() + self.trim(lsn));
+        }
+        if self.has_older_spans() || self.newest.records > 1 {
+            self.split(arena, lsn)?;
+        }
         Ok(self.trim(lsn))
     }
 

@@ -127,6 +127,12 @@ impl Span {
     /// Moves the records above `lsn` to a new span with no base, which starts at the last record
     /// that stays. `None` if none would stay.
     pub fn split_after(&mut self, arena: &Arena, lsn: Lsn) -> Result<Option<Span>, Damaged> {
+        // A tail that stays as it is will be verified at its next use.
+        let mut unverified =
+            Records { start: self.start, rest: self.tail.as_deref().unwrap_or_default() };
+        if unverified.next().is_some_and(|(first, _)| first > lsn) {
+            return Ok(None);
+        }
         let (mut records, mut kept, mut kept_bytes, mut last) = (self.records()?, 0, 0, None);
         let whole = records.rest;
         while let Some((at, _)) = records.next().filter(|&(at, _)| at <= lsn) {

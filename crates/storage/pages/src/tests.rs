@@ -538,8 +538,11 @@ fn nothing_durable_rests_on_a_page_that_a_reader_has_computed() {
 
 #[test]
 fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_an_image_job_may_need_it() {
-    for case in ["flushed", "unflushed", "imaging"] {
+    for case in ["flushed", "unflushed", "unflushed and local", "imaging"] {
         let mut rig = Rig::new(1);
+        if case == "unflushed and local" {
+            rig.table = PageTable::new(&rig.pool, rig.tip);
+        }
         (0..640).for_each(|page| _ = rig.append(1, &[noise(page)]));
         rig.flush();
         let (past, limit_bytes) = (rig.tip, rig.pool.used_bytes());
@@ -547,14 +550,14 @@ fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_an_image_job_m
             rig.table.read(PageNo(page), rig.tip, |_| ()).unwrap();
         }
         (0..320).for_each(|page| _ = rig.append(1, &[noise(page)]));
-        if case != "unflushed" {
+        if !case.starts_with("unflushed") {
             rig.flush();
         }
         rig.table.note_imaging((case == "imaging").then_some(past));
         rig.evict_to(limit_bytes);
         let lacks = |page, lsn| rig.table.lacks(PageNo(page), Cursor::Base, lsn).is_some();
         let evicted = Vec::from_iter((0..320).filter(|&page| lacks(page, past)));
-        if case == "flushed" {
+        if ["flushed", "unflushed and local"].contains(&case) {
             assert!((0..640).filter(|&page| lacks(page, rig.tip)).count() < 40);
             assert!(evicted.len() > 280);
         } else {
@@ -562,6 +565,16 @@ fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_an_image_job_m
         }
         (0..320).for_each(|page| _ = rig.check_read(PageNo(page), past, |_| ()));
     }
+}
+
+#[test]
+fn the_hand_verifies_no_tail_that_it_frees_whole() {
+    let mut rig = Rig::new(1);
+    (0..3).for_each(|_| _ = rig.append(1, &[add(0)]));
+    rig.flush();
+    rig.table.damage(PageNo(0), false);
+    rig.evict_to(0);
+    assert_eq!((rig.pool.tail_bytes(), rig.pool.used_bytes()), (0, 0));
 }
 
 #[test]

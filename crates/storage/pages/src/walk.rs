@@ -107,6 +107,13 @@ impl Entry {
                 return Ok(Walk::More(self.cursor_at(index, reached)));
             }
             span.tail.as_deref().inspect(|&tail| prefetch_memory(tail));
+            // A checksum reads four parts of a base at once, which the processor would not follow.
+            if let Some(next) = (index < last).then(|| self.span(index + 1))
+                && let (Origin::Logged | Origin::Materialized, Some(base)) =
+                    (next.origin, &next.base)
+            {
+                prefetch_memory(&base.0[..]);
+            }
             let is_new = |lsn| after.is_none_or(|after| lsn > after);
             let is_base_wanted = match span.origin {
                 _ if index == first && matches!(from, Cursor::Base | Cursor::ProvenBase) => true,

@@ -36,9 +36,10 @@ pub const SLAB_CLASSES: usize = first_with(0, LARGEST_SLOT_BYTES + 1);
 
 /// The class of a buffer that is expected to grow, by the class that would fit it. All such buffers go
 /// through the same few classes, so that one can take the slot that another has just left. Each is
-/// an eighth and three records larger than the last.
+/// an eighth and three records larger than the last. The first is a single line, since a page of a
+/// large tenant often gets one small record before its tail is shed.
 const ROOMY: [u8; 256] = {
-    let (mut roomy, mut class, mut step) = ([0; _], 0, 3);
+    let (mut roomy, mut class, mut step) = ([0; _], 1, 3);
     while class < roomy.len() {
         if class >= SLAB_CLASSES {
             step = class;

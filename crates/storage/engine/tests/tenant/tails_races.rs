@@ -212,7 +212,7 @@ fn the_tails_of_scattered_pages_stay_within_the_memory_and_leave_room_for_a_page
         let mut checked = Checked::create(&server, "a").await;
         server.host.fit_process(0, MEMORY_BYTES);
         let mut most_bytes = 0;
-        for round in 0..40 {
+        for round in 0..80 {
             checked.touch((0..500).map(|number| (500 * round + number) << 20).chain([0])).await;
             checked.try_check(PageNo(0), checked.tip()).await.unwrap();
             checked.flush().await;
