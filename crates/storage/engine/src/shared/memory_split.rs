@@ -51,6 +51,8 @@ pub struct MemorySplit {
     /// free chunks. Until the process has been measured, the configuration's estimate is used.
     aim_bytes: u64,
     other_bytes: u64,
+    /// The same with the log that lay on the heap then. The heap keeps what that log frees, for the next.
+    heap_bytes: u64,
     /// Of all that is neither in the cache nor in the page tables.
     need: RecentPeak,
     /// The pages that had been read from memory, the disk and the store at the last division.
@@ -82,16 +84,16 @@ impl MemorySplit {
     pub fn new(config: &Config) -> MemorySplit {
         let (aim_bytes, window_began) = (config.shared_memory_bytes, Instant::now());
         let need = RecentPeak { earlier_bytes: 0, window_bytes: 0, window_began };
-        MemorySplit { aim_bytes, other_bytes: 0, need, reads: [0; 3] }
+        MemorySplit { aim_bytes, other_bytes: 0, heap_bytes: 0, need, reads: [0; 3] }
     }
 
     /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
     pub fn record_measurement(&mut self, context: &Context, resident_bytes: u64, aim_bytes: u64) {
         let known_bytes = context.cache.cache_taken_bytes()
             + context.cache.chunks().spare_bytes()
-            + context.page_pool.taken_bytes()
-            + unpooled_log_bytes(context);
-        self.other_bytes = resident_bytes.saturating_sub(known_bytes);
+            + context.page_pool.taken_bytes();
+        self.heap_bytes = resident_bytes.saturating_sub(known_bytes);
+        self.other_bytes = self.heap_bytes.saturating_sub(unpooled_log_bytes(context));
         self.aim_bytes = aim_bytes;
     }
 
@@ -128,7 +130,8 @@ impl MemorySplit {
 
         context.metrics.shed_tails.inc_by(pool.take_shed_tails());
 
-        let used = self.other_bytes + unpooled_log + pool.taken_bytes() + cache.cache_taken_bytes();
+        let used =
+            self.heap_bytes.max(unpooled_log) + pool.taken_bytes() + cache.cache_taken_bytes();
         let room = self.aim_bytes.saturating_sub(used);
         // While memory is short appends wait, and the chunks that are ready for them are the quickest to free.
         let ready =
@@ -156,7 +159,7 @@ impl MemorySplit {
         tables: u64,
         now: Instant,
     ) -> u64 {
-        let (aim, needed) = (self.aim_bytes, self.other_bytes + unpooled_log);
+        let (aim, needed) = (self.aim_bytes, self.heap_bytes.max(unpooled_log));
         let kept_free = aim / READY_SHARE + self.need.including(needed, now);
         let least = (tables / 2 * 3).min(aim.saturating_sub(needed + pooled_log));
         aim.saturating_sub(kept_free + pooled_log).max(least).max(aim / FLOOR_SHARE)
@@ -185,6 +188,15 @@ mod tests {
             assert_eq!(limit(log), alone - 2_000_000_000);
         }
         assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
+    }
+
+    #[test]
+    fn log_that_fits_in_the_measured_heap_takes_nothing_from_the_cache() {
+        const MB: u64 = 1_000_000;
+        let mut split = MemorySplit::new(&Config::for_memory(8000 * MB, 2, 1));
+        (split.heap_bytes, split.other_bytes) = (700 * MB, 600 * MB);
+        let limits = [100, 300, 800].map(|log| split.cache_limit(0, log * MB, 0, Instant::now()));
+        assert_eq!(limits.map(|limit| (limits[0] - limit) / MB), [0, 0, 100]);
     }
 
     #[test]
