@@ -31,7 +31,7 @@ struct Claim {
 pub fn check(plan: &Plan, sheets: &mut [&mut Sheet]) {
     let mut first_shard = vec![0];
     for (tenant, each) in plan.tenants.iter().enumerate() {
-        let for_length = plan.tip(tenant, plan.end_s()).0 / LOG_BYTES_A_SHARD;
+        let for_length = each.log.bytes_through(plan.tip(tenant, plan.end_s())) / LOG_BYTES_A_SHARD;
         let for_length = for_length.min(MOST_SHARDS_FOR_LENGTH) as u32;
         let shards = each.log.pages().div_ceil(PAGES_A_SHARD).max(for_length);
         first_shard.push(first_shard[tenant] + shards);
@@ -45,7 +45,8 @@ pub fn check(plan: &Plan, sheets: &mut [&mut Sheet]) {
             let reads = query.reads.clone().zip(sheet.reads_of(query));
             for (read, answer) in reads.filter(|(_, read)| read.outcome == Outcome::Answered) {
                 let (fingerprint, page) = (answer.fingerprint, answer.page);
-                let shard = shards.start + page % shards.len() as u32;
+                let index = plan.tenants[query.tenant as usize].log.index_of(page);
+                let shard = shards.start + index.unwrap_or(page) % shards.len() as u32;
                 let claim = Claim { lsn, fingerprint, page, sheet: number as u32, read };
                 claims[shard as usize].push(claim);
             }
@@ -70,12 +71,26 @@ pub fn check(plan: &Plan, sheets: &mut [&mut Sheet]) {
 
 fn false_claims(log: &Log, mut claims: Vec<Claim>) -> Vec<Claim> {
     claims.sort_unstable_by_key(|claim| claim.lsn);
-    let mut replay = Replay::new(log, claims.iter().map(|claim| claim.page));
+    let is_forged = |claim: &Claim| {
+        log.forged.is_some() && (claim.lsn < log.images_end() || log.index_of(claim.page).is_none())
+    };
+    let replayed = claims.iter().filter(|claim| !is_forged(claim));
+    let mut replay = Replay::new(log, replayed.map(|claim| claim.page));
     claims.retain(|claim| {
+        if is_forged(claim) {
+            return fingerprint(&first_page(log, claim.page, claim.lsn)) != claim.fingerprint;
+        }
         replay.advance_to(claim.lsn);
         replay.fingerprint(claim.page) != claim.fingerprint
     });
     claims
+}
+
+/// A page as of `lsn`, without any of the log that is sent to its tenant.
+fn first_page(log: &Log, page: u32, lsn: Lsn) -> [u8; PAGE_BYTES] {
+    let mut bytes = [0; PAGE_BYTES];
+    log.forged.as_ref().inspect(|history| history.write_page(page.into(), lsn.0, &mut bytes));
+    bytes
 }
 
 /// Some of a tenant's pages, at a position that only rises.
@@ -92,15 +107,21 @@ struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     fn new(log: &'a Log, followed: impl Iterator<Item = u32>) -> Self {
-        let (mut places, mut count) = (vec![None; log.pages() as usize], 0);
+        let (mut places, mut pages) = (vec![None; log.pages() as usize], Vec::new());
         for page in followed {
-            places[page as usize].get_or_insert_with(|| {
-                count += 1;
-                count - 1
-            });
+            places[log.index_of(page).expect("it is the log's") as usize].get_or_insert_with(
+                || {
+                    pages.push((first_page(log, page, log.images_end()), None));
+                    pages.len() as u32 - 1
+                },
+            );
         }
-        let pages = vec![([0; PAGE_BYTES], None); count as usize];
-        Replay { log, lsn: Lsn(0), records_applied: 0, places, pages, payload: [0; _] }
+        let records_applied = log.forged.as_ref().map_or(0, |_| log.pages().into());
+        Replay { log, lsn: Lsn(0), records_applied, places, pages, payload: [0; _] }
+    }
+
+    fn place_of(&self, page: u32) -> Option<u32> {
+        self.places[self.log.index_of(page)? as usize]
     }
 
     fn advance_to(&mut self, lsn: Lsn) {
@@ -110,7 +131,7 @@ impl<'a> Replay<'a> {
         let records = self.log.records_in(self.log.entries_through(lsn));
         for number in self.records_applied..records {
             let record = self.log.record(number);
-            let Some(place) = self.places[record.page as usize] else { continue };
+            let Some(place) = self.place_of(record.page) else { continue };
             let (page, fingerprint) = &mut self.pages[place as usize];
             let (offset, payload) = self.log.payload(&record, &mut self.payload);
             apply(page, record.kind, offset.into(), payload);
@@ -120,7 +141,7 @@ impl<'a> Replay<'a> {
     }
 
     fn fingerprint(&mut self, page: u32) -> u64 {
-        let place = self.places[page as usize].expect("every claimed page is followed");
+        let place = self.place_of(page).expect("every claimed page is followed");
         let (page, known) = &mut self.pages[place as usize];
         *known.get_or_insert_with(|| fingerprint(page))
     }

@@ -85,6 +85,9 @@ impl Target {
         if workload.cluster.idle_tenants > 0 {
             return Err(Error::NeedsOwnCluster("idle_tenants".into()));
         }
+        if workload.groups.iter().any(|group| group.old_pages > 0) {
+            return Err(Error::NeedsOwnCluster("old_pages".into()));
+        }
         // It takes pausing the compactions of every tenant on the server.
         if workload.groups.iter().any(|group| group.history_files > 0) {
             return Err(Error::NeedsOwnCluster("history_files".into()));

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::api::{Changes, FeedFilter, Hold, HoldId, LoggedRequest, ObjectInfo, Stats};
 use crate::faults::Faults;
+use crate::forged::ForgedTenant;
 
 /// Long enough for a busy machine, and makes a test fail whose awaited request never comes.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -167,6 +168,11 @@ impl Control {
     /// Deletes an object, and says whether it existed.
     pub async fn delete(&self, key: &str) -> Result<bool> {
         fetch(self.object(Method::DELETE, key)).await
+    }
+
+    /// Adds a tenant whose layers are computed on demand. They last until the emulator stops.
+    pub async fn forge(&self, tenant: &ForgedTenant) -> Result<()> {
+        order(self.request(Method::POST, "tenants").json(tenant)).await
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -28,6 +28,7 @@ mod client;
 mod clock;
 mod config;
 mod faults;
+mod forged;
 mod peer;
 mod routes;
 mod s3;
@@ -42,5 +43,6 @@ pub use api::{
 pub use client::{Control, ControlError};
 pub use config::{Config, DEFAULT_BUCKET, SECRET_ACCESS_KEY, aws_variables};
 pub use faults::{Faults, InvalidFault};
+pub use forged::{ForgedTenant, History, HistoryShape, InvalidShape, forged_counter};
 pub use server::{Emulator, StartError};
 pub use store::FileError;

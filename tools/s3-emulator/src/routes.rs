@@ -17,6 +17,7 @@ use serde::Deserialize;
 
 use crate::api::{FeedFilter, Hold, HoldId, LoggedRequest, ObjectInfo, Stats};
 use crate::faults::Faults;
+use crate::forged::{ForgedTenant, History};
 use crate::store::{ListQuery, PutRules, Store};
 use crate::traffic::{Traffic, hosted_maintenance_page};
 
@@ -60,6 +61,7 @@ pub fn router(store: Arc<Store>, traffic: Arc<Traffic>) -> Router {
         .route("/maintenance", get(hosted_maintenance_page))
         .route("/objects", get(list_objects))
         .route("/object", get(get_object).put(put_object).delete(delete_object))
+        .route("/tenants", post(forge_tenant))
         .layer(DefaultBodyLimit::max(MAX_DIRECT_PUT_BYTES));
     Router::new()
         .nest("/_emulator", control)
@@ -242,6 +244,16 @@ async fn put_object(
     let mut draft = parts.store.objects.draft(&query.key).map_err(failed)?;
     draft.append(&body).map_err(failed)?;
     parts.store.objects.put(draft, &PutRules::default()).map(drop).map_err(failed)
+}
+
+async fn forge_tenant(State(parts): State<Parts>, Json(tenant): Json<ForgedTenant>) -> Answer<()> {
+    let history = History::new(&tenant.name, tenant.shape);
+    let history = history.map_err(refuse(StatusCode::BAD_REQUEST))?;
+    if parts.store.objects.head(&format!("indexes/{}", tenant.name)).is_some() {
+        return Err(refuse(StatusCode::CONFLICT)(format!("the name {} is in use", tenant.name)));
+    }
+    let write = move || tenant.write(history, &parts.store.objects);
+    tokio::task::spawn_blocking(write).await.map_err(failed)?.map_err(failed)
 }
 
 async fn delete_object(

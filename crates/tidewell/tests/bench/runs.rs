@@ -52,6 +52,43 @@ fn the_smoke_workload_passes() {
     }
 }
 
+/// The small tenants' WAL buys them images, for which their forged layers are read whole.
+#[test]
+fn forged_history_is_exact_through_compaction_and_a_failover() {
+    let workload = "
+        cluster = { servers = 2, cores = 1, disk_mb = 500, memory_mb = 500, timeout_ms = 60000 }
+        event = [{ name = 'loss', at_s = 3, action = 'wipe', server = 0, for_s = 600 }]
+        [[group]]
+        name = 'huge'
+        server = 0
+        old_pages = 2200000
+        pages = 64
+        page_spacing = 30000
+        [[group]]
+        name = 'small'
+        tenants = 2
+        old_pages = 100
+        old_intervals = 2
+        old_deltas = 20
+        pages = 50
+        history_mb = 1
+        [[group]]
+        name = 'past'
+        tenants_of = 'huge'
+        read_keys = 'any'
+        lsn = 'history'
+        [[phase]]
+        name = 'p'
+        seconds = 6
+        reads = { huge = 100, small = 200, past = 20 }
+        ingest = { huge = 0.1, small = 0.5 }";
+    let finished = Bench::new(workload).run();
+    assert_eq!(finished.failures(), [""; 0]);
+    assert_eq!(finished.figure("run.reads_ok"), finished.figure("run.reads_due"));
+    assert!(finished.figure("group.past.remote_frac") > 0.9);
+    assert!(finished.figure("run.store_mb") < 100.0, "the tenant's 120 GB take no room");
+}
+
 #[test]
 fn every_event_and_every_kind_of_read_passes() {
     let finished = Bench::new(include_str!("everything.toml")).run();

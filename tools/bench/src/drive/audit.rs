@@ -83,8 +83,9 @@ fn choose_reads(stage: &Stage) -> Vec<(usize, Lsn, Vec<u32>)> {
     let anywhere = |_| {
         let tenant = rng.usize(..plan.tenants.len());
         let Lsn(highest) = durable(tenant);
-        let lsn = Lsn(rng.u64(known[tenant].horizon_asked.get().min(highest)..=highest));
-        (tenant, lsn, vec![rng.u32(..plan.tenants[tenant].log.pages())])
+        let log = &plan.tenants[tenant].log;
+        let lowest = known[tenant].horizon_asked.get().max(log.start().0);
+        (tenant, Lsn(rng.u64(lowest.min(highest)..=highest)), vec![log.any_page(&mut rng)])
     };
     (0..plan.tenants.len()).map(last_entry).chain((0..RANDOM_READS).map(anywhere)).collect()
 }

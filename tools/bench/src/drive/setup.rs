@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_protocol::http::{Compaction, CreateTenant};
+use tidewell_emulator::ForgedTenant;
+use tidewell_protocol::http::{Compaction, CreateTenant, Migrate};
 use tidewell_types::{ServerId, TenantSettings};
 
 use super::ask::ask_aside;
@@ -20,6 +21,7 @@ use crate::workload::MB;
 
 const TENANTS_AT_ONCE: usize = 256;
 const CREATIONS_AT_ONCE: usize = 1024;
+const FORGERIES_AT_ONCE: usize = 4;
 const WARMING_READS_AT_ONCE: usize = 64;
 const PAGES_A_WARMING_READ: u32 = 32;
 
@@ -71,6 +73,11 @@ async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
     if !idle.is_empty() {
         progress.stage("setup: idle tenants", idle.len());
         run_all(CREATIONS_AT_ONCE, idle.map(|number| create_idle(stage.clone(), number))).await?;
+    }
+    let forged = Vec::from_iter(tenants.clone().filter(|&it| plan.data_of(it).old_pages > 0));
+    if !forged.is_empty() {
+        progress.stage("setup: forging", forged.len());
+        run_all(FORGERIES_AT_ONCE, forged.into_iter().map(|it| forge(stage.clone(), it))).await?;
     }
     progress.stage("setup: writing", tenants.len());
     let jobs = tenants.clone().map(|tenant| fill_in_time(stage.clone(), tenant));
@@ -134,6 +141,17 @@ async fn create_idle(stage: Arc<Stage>, number: usize) -> Result<(), Error> {
     Ok(())
 }
 
+/// Puts a tenant into the bucket, where the controller finds it when it is to be created.
+async fn forge(stage: Arc<Stage>, tenant: usize) -> Result<(), Error> {
+    let plan = &stage.run.plan;
+    let own = stage.own.as_ref().ok_or_else(|| Error::NeedsOwnCluster("old_pages".into()))?;
+    let (name, era) = (plan.tenants[tenant].name.to_string(), own.servers.cluster.id().to_string());
+    let shape = plan.data_of(tenant).forged_shape().expect("it has old pages");
+    own.store.control.forge(&ForgedTenant { name, era, shape }).await?;
+    stage.run.progress.step();
+    Ok(())
+}
+
 /// A writer retries for ever, so its work needs a deadline from outside.
 async fn fill_in_time(stage: Arc<Stage>, tenant: usize) -> Result<Writer, Error> {
     let name = &stage.run.plan.tenants[tenant].name;
@@ -154,14 +172,20 @@ async fn fill(stage: &Stage, tenant: usize) -> Result<Writer, tidewell_types::Er
     };
     let shard = stage.shard_of(tenant);
     shard.client.create_tenant(&planned.name, &create).await?;
+    // The controller places a tenant that it has found in the bucket as it likes.
+    if let Some(server) = create.server.filter(|_| planned.log.forged.is_some()) {
+        shard.client.migrate(&planned.name, &Migrate { server, force: false }).await?;
+    }
 
     let opened = shard.run(Writer::open(run.clone(), tenant, handle.clone())).await;
     let mut writer =
         opened.map_err(|why| tidewell_types::Error::unavailable(why.to_string()))??;
     let images = u64::from(planned.log.pages());
-    writer.hand_over(images).await?;
-    writer.client.flush().await?;
-    run.known[tenant].note_state(&handle.compact().await?);
+    if planned.log.forged.is_none() {
+        writer.hand_over(images).await?;
+        writer.client.flush().await?;
+        run.known[tenant].note_state(&handle.compact().await?);
+    }
 
     let (history, files) = (planned.log.setup_entries - images, group.history_files.max(1));
     for file in 1..=files {
@@ -190,7 +214,7 @@ async fn evict(stage: Arc<Stage>, tenant: usize) -> Result<(), Error> {
 async fn warm_up(stage: Arc<Stage>, tenant: usize, first: u32) -> Result<Sheet, Error> {
     let (run, planned) = (&stage.run, &stage.run.plan.tenants[tenant]);
     let pages = first..planned.log.pages().min(first + PAGES_A_WARMING_READ);
-    let read = (tenant, planned.log.setup_end(), pages.collect());
+    let read = (tenant, planned.log.setup_end(), pages.map(|it| planned.log.page_at(it)).collect());
     let deadline = now() + PATIENCE.as_secs_f64();
     let sheet = ask_aside(run, &stage.handles[tenant], read, 0.0, deadline).await;
     run.progress.step();

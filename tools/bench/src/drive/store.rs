@@ -8,7 +8,7 @@ use crate::Error;
 use crate::workload::{Event, Store};
 
 pub struct StoreFaults {
-    control: Control,
+    pub(super) control: Control,
     base: Store,
     /// Locked until the emulator has been told, so that it hears of changes in order.
     overrides: Mutex<Vec<Event>>,

@@ -55,7 +55,13 @@ impl Writer {
         let (delay_s, last) =
             (delays.fold(LONGEST_DELAY_S, f64::min), plan.entries_due(tenant, plan.end_s()));
         let client = handle.open_writer(options).await?;
-        Ok(Writer { tenant, client, run, handed: 0, released: 0, last, delay_s })
+        let log = &plan.tenants[tenant].log;
+        let handed = log.forged.as_ref().map_or(0, |_| log.pages().into());
+        if handed > 0 {
+            let Progress { generation, ingested, durable, .. } = client.progress();
+            run.known[tenant].note_marks(generation, ingested.lsn, durable.lsn);
+        }
+        Ok(Writer { tenant, client, run, handed, released: handed, last, delay_s })
     }
 
     /// Hands over the log up to the end of its first `entries` entries.

@@ -5,6 +5,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use tidewell_types::PAGE_BYTES;
+
 use crate::Error;
 use crate::observe::proc_field;
 use crate::plan::Plan;
@@ -63,8 +65,13 @@ impl Needs {
         let idle = cluster.idle_tenants as f64 * IDLE_TENANT_MB;
         let (mut log, mut stored) = (idle, SLACK_MB);
         for tenant in 0..plan.tenants.len() {
-            let mb = plan.tip(tenant, plan.end_s()).0 as f64 / MB;
+            let each = &plan.tenants[tenant].log;
+            let mb = each.bytes_through(plan.tip(tenant, plan.end_s())) as f64 / MB;
             log += mb;
+            // A forged page that is in use comes to the servers as an image would.
+            let mb = mb
+                + each.forged.as_ref().map_or(0, |_| each.pages() as usize * PAGE_BYTES) as f64
+                    / MB;
             let group = plan.data_of(tenant);
             let saving = match group.content {
                 Content::Noise => 0.8 * group.compress,

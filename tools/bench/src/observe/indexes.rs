@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_emulator::{Change, ChangeKind, Control, FeedFilter};
+use tidewell_emulator::{Change, ChangeKind, Control, FeedFilter, forged_counter};
 use tidewell_index::keys::{self, CHUNK_SUFFIX, INDEXES};
 use tidewell_index::{NamedObject, TopDeltas, summarize_chunk, summarize_root};
 use tidewell_types::{Lsn, Malformed, TenantName};
@@ -127,7 +127,11 @@ struct Bucket {
     objects: HashMap<String, Vec<NamedObject>>,
     /// The deltas at the top of each chunk that is there.
     chunk_deltas: HashMap<String, TopDeltas>,
+    /// The counters of the forged layers that each chunk names, in order. The feed has no puts of those,
+    /// and they are too many to list again at each commit.
+    chunk_forged: HashMap<String, Vec<u64>>,
     tenants: HashMap<String, Tenant>,
+    deleted_forged: HashSet<String>,
     dangling: HashSet<String>,
 }
 
@@ -156,8 +160,15 @@ impl Bucket {
             self.add_index(&tenant, number, time, root.durable.lsn, &named);
             self.note_top_deltas(&tenant, number, root.top_deltas, &root.chunks);
         } else {
-            let layers = body.map(summarize_chunk).transpose()?;
-            self.objects.insert(key.to_owned(), layers.unwrap_or_default());
+            let mut layers = body.map(summarize_chunk).transpose()?.unwrap_or_default();
+            let mut forged = Vec::from_iter(layers.iter().filter_map(|it| forged_counter(&it.key)));
+            if !forged.is_empty() {
+                forged.sort_unstable();
+                self.chunk_forged.insert(key.to_owned(), forged);
+                layers.retain(|layer| forged_counter(&layer.key).is_none());
+                layers.shrink_to_fit();
+            }
+            self.objects.insert(key.to_owned(), layers);
             if let Some(chunk) = body {
                 self.chunk_deltas.insert(key.to_owned(), TopDeltas::of_chunk(chunk)?);
             }
@@ -193,7 +204,10 @@ impl Bucket {
         for named in in_root.iter().chain(in_chunks) {
             tenant.named.insert(named.key.clone(), named.layer.map(|id| u128::from_be_bytes(id.0)));
             let holds_it = |held: &Vec<_>| named.inline.is_none() || held.contains(named);
-            if !self.objects.get(&named.key).is_some_and(holds_it) {
+            let is_forged = || {
+                forged_counter(&named.key).is_some() && !self.deleted_forged.contains(&named.key)
+            };
+            if !self.objects.get(&named.key).is_some_and(holds_it) && !is_forged() {
                 self.dangling.insert(named.key.clone());
             }
         }
@@ -227,9 +241,19 @@ impl Bucket {
         self.chunk_deltas.remove(key);
         self.objects.remove(key);
         let tenant = key.split('/').nth(1).and_then(|tenant| self.tenants.get(tenant));
-        if tenant.is_some_and(|tenant| tenant.named.contains_key(key)) {
+        let forged = forged_counter(key);
+        let is_in_chunk = |tenant: &Tenant, counter: u64| {
+            let mut chunks = tenant.named.keys().filter_map(|key| self.chunk_forged.get(key));
+            chunks.any(|counters| counters.binary_search(&counter).is_ok())
+        };
+        let names_it = |tenant: &Tenant| {
+            tenant.named.contains_key(key) || forged.is_some_and(|it| is_in_chunk(tenant, it))
+        };
+        if tenant.is_some_and(names_it) {
             self.dangling.insert(key.into());
         }
+        self.chunk_forged.remove(key);
+        self.deleted_forged.extend(forged.map(|_| key.to_owned()));
     }
 
     fn durable_at(&self, tenant: &str, time: f64) -> Lsn {

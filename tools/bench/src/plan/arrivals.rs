@@ -92,7 +92,8 @@ impl<'a> Arrivals<'a> {
         let mut rng = self.pages_seed.at(arrival.number).rng();
         (arrival.cursor..).take(group.query_reads()).map(move |cursor| match group.read_keys {
             ReadKeys::Random => log.read_page(ranks.draw(&mut rng)),
-            ReadKeys::Scan => (cursor % u64::from(*span)) as u32,
+            ReadKeys::Scan => log.page_at((cursor % u64::from(*span)) as u32),
+            ReadKeys::Any => log.any_page(&mut rng),
             ReadKeys::Written => log.written_page(cursor, &mut rng),
         })
     }
@@ -107,7 +108,7 @@ pub fn position(plan: &Plan, group: usize, tenant: usize, at_s: f64, horizon: Ls
         Position::Tip => tip(),
         Position::History => {
             let tip = tip();
-            Lsn(rng.u64(horizon.max(log.images_end()).min(tip).0..=tip.0))
+            Lsn(rng.u64(horizon.max(log.history_start()).min(tip).0..=tip.0))
         }
         Position::Pinned => Lsn(log.images_end().0.midpoint(log.setup_end().0)),
         // A server that is off by one is only caught at the very edge.

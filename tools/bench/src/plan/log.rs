@@ -1,12 +1,14 @@
 //! One tenant's log: an endless stream in which any record can be made without those before it.
 //!
 //! An entry's position is the size of the log up to its end, so positions have gaps and the
-//! distance between two of them is bytes of log. The log starts with one image of each page.
+//! distance between two of them is bytes of log. The log starts with one image of each page. In a tenant
+//! with forged history, that history stands for those entries, and they are never sent.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
+use tidewell_emulator::History;
 use tidewell_resources::prefetch_memory;
 use tidewell_types::{Lsn, PAGE_BYTES, Page};
 
@@ -21,6 +23,7 @@ const IMAGE_BYTES: u64 = RECORD_OVERHEAD_BYTES + PAGE_BYTES as u64;
 #[derive(Debug)]
 pub struct Shape {
     pages: u32,
+    page_spacing: u32,
     deck: Deck,
     filler: Filler,
     scans: bool,
@@ -43,6 +46,7 @@ impl Shape {
     pub fn new(group: &Group, seed: Seed) -> Arc<Shape> {
         Arc::new(Shape {
             pages: group.pages,
+            page_spacing: group.page_spacing,
             deck: Deck::new(group, seed.named("deck")),
             filler: match group.content {
                 Content::Noise => Filler::Noise { zeros: group.compress },
@@ -60,6 +64,11 @@ impl Shape {
 pub struct Log {
     shape: Arc<Shape>,
     seed: Seed,
+    /// What the tenant holds before its log, if the emulator computes that.
+    pub forged: Option<Arc<History>>,
+    /// The number of the first of its pages.
+    first_page: u32,
+    images_end: u64,
     /// Each tenant turns its group's two orders of pages by its own amounts.
     write_turn: u32,
     read_turn: u32,
@@ -85,7 +94,7 @@ pub struct Record {
 }
 
 impl Log {
-    pub fn new(group: &Group, shape: Arc<Shape>, seed: Seed) -> Log {
+    pub fn new(group: &Group, name: &str, shape: Arc<Shape>, seed: Seed) -> Log {
         let (deck, mut rng) = (&shape.deck, seed.named("start").rng());
         let history_bytes = (group.history_mb * MB).round() as u64;
         let rounds = history_bytes / deck.bytes() + group.history_files / deck.entries() + 2;
@@ -95,15 +104,21 @@ impl Log {
             .entries_within(deck.bytes_before(after_setup) - history_bytes)
             .min(after_setup - group.history_files);
         let (pages, deck_byte) = (u64::from(group.pages), deck.bytes_before(deck_entry));
+        let forged =
+            group.forged_shape().map(|it| History::new(name, it).expect("it is validated"));
+        let images_end = forged.as_ref().map_or(pages * IMAGE_BYTES, History::end);
         Log {
             seed: seed.named("records"),
+            first_page: forged.as_ref().map_or(0, |history| history.pages().start as u32),
+            forged: forged.map(Arc::new),
+            images_end,
             write_turn: rng.u32(..group.pages),
             read_turn: rng.u32(..group.pages),
             deck_entry,
             deck_record: deck.records_before(deck_entry),
             deck_byte,
             setup_entries: pages + after_setup - deck_entry,
-            supply_start: pages * IMAGE_BYTES + spot - deck_byte,
+            supply_start: images_end + spot - deck_byte,
             shape,
         }
     }
@@ -118,8 +133,44 @@ impl Log {
         self.shape.pages
     }
 
+    /// The number of the page at `index` among those.
+    #[inline]
+    pub fn page_at(&self, index: u32) -> u32 {
+        self.first_page + index * self.shape.page_spacing
+    }
+
+    /// The inverse of [`Log::page_at`], or `None` for a forged page that the log never changes.
+    #[inline]
+    pub fn index_of(&self, page: u32) -> Option<u32> {
+        let (by, spacing) = (page - self.first_page, self.shape.page_spacing);
+        Some(by / spacing).filter(|&index| by % spacing == 0 && index < self.pages())
+    }
+
+    /// One of all the tenant's pages, whether or not the log changes it.
+    pub fn any_page(&self, rng: &mut Rng) -> u32 {
+        match &self.forged {
+            Some(history) => rng.u64(history.pages()) as u32,
+            None => rng.u32(..self.pages()),
+        }
+    }
+
+    /// The lowest position that the tenant has ever had.
+    pub fn start(&self) -> Lsn {
+        Lsn(self.forged.as_ref().map_or(0, |history| history.horizon()))
+    }
+
+    /// The lowest position at which all of its pages exist.
+    pub fn history_start(&self) -> Lsn {
+        if self.forged.is_some() { self.start() } else { self.images_end() }
+    }
+
+    /// How much log is sent to the tenant up to `lsn`.
+    pub fn bytes_through(&self, lsn: Lsn) -> u64 {
+        lsn.0 - self.forged.as_ref().map_or(0, |history| history.end())
+    }
+
     pub fn images_end(&self) -> Lsn {
-        Lsn(u64::from(self.pages()) * IMAGE_BYTES)
+        Lsn(self.images_end)
     }
 
     pub fn setup_end(&self) -> Lsn {
@@ -140,7 +191,7 @@ impl Log {
     #[inline]
     pub fn entries_through(&self, lsn: Lsn) -> u64 {
         let Some(later) = lsn.0.checked_sub(self.images_end().0) else {
-            return lsn.0 / IMAGE_BYTES;
+            return (lsn.0 / IMAGE_BYTES).min(self.pages().into());
         };
         let entries = self.shape.deck.entries_within(self.deck_byte + later) - self.deck_entry;
         u64::from(self.pages()) + entries
@@ -164,7 +215,7 @@ impl Log {
     pub fn record(&self, number: u64) -> Record {
         let (mut rng, pages) = (self.seed.at(number).rng(), u64::from(self.pages()));
         let Some(later) = number.checked_sub(pages) else {
-            return Record { page: number as u32, kind: Kind::Image, rng };
+            return Record { page: self.page_at(number as u32), kind: Kind::Image, rng };
         };
         let page = self.written_page(later, &mut rng);
         Record { page, kind: self.shape.deck.kind(self.deck_record + later), rng }
@@ -174,16 +225,16 @@ impl Log {
     #[inline]
     pub fn written_page(&self, cursor: u64, rng: &mut Rng) -> u32 {
         if self.shape.scans {
-            return (cursor % u64::from(self.pages())) as u32;
+            return self.page_at((cursor % u64::from(self.pages())) as u32);
         }
         let rank = self.shape.write_ranks.draw(rng);
-        (self.shape.write_order[rank as usize] + self.write_turn) % self.pages()
+        self.page_at((self.shape.write_order[rank as usize] + self.write_turn) % self.pages())
     }
 
     /// The page that has this rank for random reads.
     #[inline]
     pub fn read_page(&self, rank: u32) -> u32 {
-        (self.shape.read_order[rank as usize] + self.read_turn) % self.pages()
+        self.page_at((self.shape.read_order[rank as usize] + self.read_turn) % self.pages())
     }
 
     #[inline]

@@ -161,12 +161,16 @@ impl Plan {
 fn tenants_of(workload: &Workload, index: usize, seed: Seed) -> impl Iterator<Item = Tenant> {
     let group = &workload.groups[index];
     let shape = Shape::new(group, seed);
-    (0..group.tenants as usize).map(move |member| Tenant {
+    (0..group.tenants as usize).map(move |member| {
         // A group's name may be too long for a tenant's, or start with an underscore.
-        name: format!("g{index}-{:.32}-{member}", group.name).parse().expect("a valid name"),
-        group: index,
-        member,
-        first_server: usize::try_from(group.server).unwrap_or(member % workload.cluster.servers),
-        log: Log::new(group, shape.clone(), seed.named("tenant").at(member as u64)),
+        let name = format!("g{index}-{:.32}-{member}", group.name);
+        Tenant {
+            name: name.parse().expect("a valid name"),
+            group: index,
+            member,
+            first_server: usize::try_from(group.server)
+                .unwrap_or(member % workload.cluster.servers),
+            log: Log::new(group, &name, shape.clone(), seed.named("tenant").at(member as u64)),
+        }
     })
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidewell_emulator::HistoryShape;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -123,6 +124,10 @@ pub struct Group {
     pub record_bytes: u16,
     pub write_keys: WriteKeys,
     pub write_skew: f64,
+    pub old_pages: u32,
+    pub old_intervals: u32,
+    pub old_deltas: u32,
+    pub page_spacing: u32,
     pub tenants_of: String,
 
     pub awake: f64,
@@ -139,7 +144,7 @@ pub struct Group {
 
 impl Group {
     /// The keys that a group with `tenants_of` may not have.
-    pub(super) const DATA_KEYS: [&str; 14] = [
+    pub(super) const DATA_KEYS: [&str; 18] = [
         "tenants",
         "pages",
         "server",
@@ -154,7 +159,17 @@ impl Group {
         "record_bytes",
         "write_keys",
         "write_skew",
+        "old_pages",
+        "old_intervals",
+        "old_deltas",
+        "page_spacing",
     ];
+
+    /// The history with which each of its tenants begins, if that is forged.
+    pub fn forged_shape(&self) -> Option<HistoryShape> {
+        let (pages, intervals, deltas) = (self.old_pages, self.old_intervals, self.old_deltas);
+        (pages > 0).then_some(HistoryShape { pages, intervals, deltas })
+    }
 
     /// How many reads one of its queries makes.
     pub fn query_reads(&self) -> usize {
@@ -180,6 +195,10 @@ impl Default for Group {
             record_bytes: 100,
             write_keys: WriteKeys::Random,
             write_skew: 0.0,
+            old_pages: 0,
+            old_intervals: 5,
+            old_deltas: 11,
+            page_spacing: 1,
             tenants_of: String::new(),
             awake: 1.0,
             wake_s: 0.0,
@@ -224,6 +243,7 @@ pub enum ReadKeys {
     Random,
     Scan,
     Written,
+    Any,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

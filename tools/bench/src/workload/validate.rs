@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
+use tidewell_emulator::History;
 use tidewell_types::PAGE_BYTES;
 
 use super::keys::{Action, Event, Group, Mix, Phase, Position, Store, Workload};
@@ -100,6 +101,20 @@ fn group(workload: &Workload, index: usize, has: impl Fn(&str) -> bool) -> Check
         ("batch", group.batch.into(), 1.0..=HUGE),
         ("chain", group.chain.into(), 1.0..=HUGE),
     ])?;
+    if let Some(shape) = group.forged_shape() {
+        History::new(&group.name, shape).map_err(|why| why.to_string())?;
+        let widest = f64::from(group.old_pages / group.pages);
+        require(widest >= 1.0, "old_pages must be at least pages")?;
+        within(&[("page_spacing", group.page_spacing.into(), 1.0..=widest)])?;
+        require(
+            group.layer_mb + group.retain_mb == 0.0,
+            "old_pages excludes layer_mb and retain_mb",
+        )?;
+    } else if let Some(key) =
+        ["old_intervals", "old_deltas", "page_spacing"].iter().find(|it| has(it))
+    {
+        return Err(format!("{key} needs old_pages"));
+    }
     require(
         group.lsn != Position::Expired || workload.groups[owner].retain_mb > 0.0,
         "lsn = \"expired\" needs tenants with retain_mb, or nothing ever expires",

@@ -23,6 +23,7 @@ use super::durability::{Durability, sync_path};
 use super::feed::Feed;
 use super::file::{DRAFT_EXTENSION, Draft, FileError, Meta, Object};
 use super::listing::{KeyEntry, KeyMap, ListQuery, Listing, list};
+use crate::forged::ForgedLayer;
 
 const SHARDS: usize = 256;
 /// Removing a file larger than this takes long enough to do it outside the key's lock.
@@ -155,7 +156,7 @@ impl Bucket {
         let (path, mut key_lock) = self.lock(&meta.key)?;
         let old = self.head(&meta.key);
         rules.condition.check(old.as_deref())?;
-        let old_size = old.map_or(0, |old| old.size);
+        let old_size = old.map_or(0, |old| old.stored_bytes());
         if rules.max_total_bytes.is_some_and(|most| self.bytes() - old_size + meta.size > most) {
             self.outgrew_limit.store(true, Relaxed);
             return Err(PutError::Full);
@@ -179,6 +180,14 @@ impl Bucket {
         Ok(meta)
     }
 
+    /// Adds an object that has no file, unless its key is taken. The feed does not show that.
+    pub fn put_forged(&self, key: &str, layer: ForgedLayer) {
+        let (key, size, etag) = (Arc::<str>::from(key), layer.size(), "forged".into());
+        let (crc32c, forged) = (None, Some(layer));
+        let meta = Meta { key: key.clone(), size, etag, modified_unix_s: 0, crc32c, forged };
+        self.map.write().entry(key).or_insert(KeyEntry { meta: Arc::new(meta), ordinal: 0 });
+    }
+
     /// Deletes the objects for good, with one sync for each directory.
     pub fn delete_all(&self, keys: &[String], access_key: Option<&str>) -> Result<(), FileError> {
         keys.iter().try_for_each(|key| self.delete(key, access_key).map(drop))?;
@@ -191,12 +200,14 @@ impl Bucket {
         let (path, key_lock) = self.lock(key)?;
         let Some(old) = self.head(key) else { return Ok(false) };
         let _freed_last = (old.size > SLOW_TO_FREE_BYTES).then(|| File::open(&path));
-        fs::remove_file(&path).map_err(FileError::at(&path))?;
+        if old.forged.is_none() {
+            fs::remove_file(&path).map_err(FileError::at(&path))?;
+        }
 
         let mut map = self.map.write();
         self.feed.record_delete(&old, access_key);
         map.remove(key);
-        self.bytes.fetch_sub(old.size, Relaxed);
+        self.bytes.fetch_sub(old.stored_bytes(), Relaxed);
         drop((map, key_lock));
         Ok(true)
     }

@@ -153,6 +153,7 @@ mod tests {
     #[test]
     fn a_reader_that_keeps_up_frees_room_and_one_that_does_not_is_told() {
         let meta = Meta {
+            forged: None,
             key: "key".into(),
             size: 0,
             etag: String::new(),

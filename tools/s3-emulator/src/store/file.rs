@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::durability::Durability;
 use crate::clock::unix_seconds;
+use crate::forged::ForgedLayer;
 
 /// The extension of a file that is still being written.
 pub const DRAFT_EXTENSION: &str = "tmp";
@@ -47,9 +48,17 @@ pub struct Meta {
     /// The CRC-32C that its writer gave, and that was verified.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crc32c: Option<u32>,
+    /// What computes its bytes, if it has no file.
+    #[serde(skip)]
+    pub forged: Option<ForgedLayer>,
 }
 
 impl Meta {
+    /// What it takes of the emulator's directory.
+    pub fn stored_bytes(&self) -> u64 {
+        if self.forged.is_some() { 0 } else { self.size }
+    }
+
     /// In whole seconds, as S3 keeps it.
     pub fn modified(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_secs(self.modified_unix_s)
@@ -70,17 +79,28 @@ impl Meta {
 /// One version of an object, open for reading.
 pub struct Object {
     pub meta: Arc<Meta>,
-    file: File,
-    path: PathBuf,
+    body: Body,
+}
+
+enum Body {
+    File(File, PathBuf),
+    Forged(ForgedLayer),
 }
 
 impl Object {
     pub fn open(path: PathBuf, meta: Arc<Meta>) -> Result<Self, FileError> {
-        Ok(Self { meta, file: File::open(&path).map_err(FileError::at(&path))?, path })
+        let body = match meta.forged.clone() {
+            Some(layer) => Body::Forged(layer),
+            None => Body::File(File::open(&path).map_err(FileError::at(&path))?, path),
+        };
+        Ok(Self { meta, body })
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes, FileError> {
-        read(&self.file, range).map_err(FileError::at(&self.path))
+        match &self.body {
+            Body::File(file, path) => read(file, range).map_err(FileError::at(path)),
+            Body::Forged(layer) => Ok(layer.read(range).into()),
+        }
     }
 
     /// The CRC-32C of the bytes that the file has now. Blocks while it reads them.
@@ -95,8 +115,10 @@ impl Object {
     /// Reads `range` lazily, in pieces that stay in the processor's cache until they are used.
     pub fn pieces(self, range: Range<u64>) -> impl Iterator<Item = Result<Bytes, FileError>> {
         const PIECE_BYTES: u64 = 256 << 10;
+        // A forged block index is computed whole for any piece of it.
+        let bytes = if self.meta.forged.is_some() { 8 * PIECE_BYTES } else { PIECE_BYTES };
         let end = range.end;
-        range.step_by(PIECE_BYTES as usize).map(move |at| self.read(at..end.min(at + PIECE_BYTES)))
+        range.step_by(bytes as usize).map(move |at| self.read(at..end.min(at + bytes)))
     }
 }
 
@@ -180,6 +202,7 @@ impl Draft {
             etag: format!("{:032x}{}", self.hasher.digest128(), self.etag_suffix),
             modified_unix_s: unix_seconds(self.clock_skew_seconds),
             crc32c: self.crc32c,
+            forged: None,
         };
         let mut write_trailer = || {
             let mut trailer = serde_json::to_vec(&meta)?;
@@ -197,6 +220,6 @@ impl Sealed {
     pub fn publish(mut self, path: PathBuf) -> Result<Object, FileError> {
         fs::rename(&self.path.path, &path).map_err(FileError::at(&path))?;
         self.path.renamed = true;
-        Ok(Object { meta: self.meta, file: self.file, path })
+        Ok(Object { meta: self.meta, body: Body::File(self.file, path) })
     }
 }

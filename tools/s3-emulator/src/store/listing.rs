@@ -103,7 +103,8 @@ mod tests {
         };
         for round in 0..2_000 {
             let meta = |key| {
-                Arc::new(Meta { key, size: 0, etag: "".into(), modified_unix_s: 0, crc32c: None })
+                let (etag, crc32c, forged) = (String::new(), None, None);
+                Arc::new(Meta { key, size: 0, etag, modified_unix_s: 0, crc32c, forged })
             };
             let map: KeyMap = (0..40)
                 .map(|_| Arc::<str>::from(word(1..6)))

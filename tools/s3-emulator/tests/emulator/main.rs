@@ -1,6 +1,7 @@
 //! The emulator as servers and tests meet it: through `object_store` and the control API.
 
 mod faults;
+mod forged;
 mod harness;
 mod holds;
 mod observing;
