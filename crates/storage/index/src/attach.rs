@@ -19,6 +19,7 @@ use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{
     Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_root, first_number_after_loss,
 };
+use crate::kept_chunks::KeptChunks;
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
 use crate::stored::{Head, Indexes};
@@ -96,6 +97,7 @@ pub struct Attached {
     pub(crate) leader_unix_ms: u64,
     /// The strata, if the chunks have been read already.
     map: Option<LayerMap>,
+    kept_chunks: Option<Arc<KeptChunks>>,
     replaced_released: bool,
     named_successor: Option<ServerId>,
 }
@@ -153,6 +155,7 @@ pub async fn attach(
                 memory,
                 leader_unix_ms: 0,
                 map,
+                kept_chunks: None,
                 replaced_released,
                 named_successor,
             });
@@ -305,6 +308,12 @@ impl Attached {
         self.named_successor
     }
 
+    /// Spares it the download of the chunks that are `kept`.
+    #[must_use]
+    pub fn with_chunks(self, kept: Option<Arc<KeptChunks>>) -> Attached {
+        Attached { kept_chunks: kept, ..self }
+    }
+
     /// Reads the chunks, however long that takes, to go on with the index as it is. It writes nothing.
     /// A damaged index is refused. A tombstone's committer is good only for sweeping.
     pub async fn load(mut self) -> Result<Committer, AttachError> {
@@ -326,7 +335,7 @@ impl Attached {
     /// Loads the attach index or one of its retired indexes, however long that takes.
     pub(crate) async fn load_root(&self, root: &Root) -> Result<Index, AttachError> {
         loop {
-            match self.indexes().load(root.clone()).await {
+            match self.indexes().load_keeping(root.clone(), self.kept_chunks.as_deref()).await {
                 Ok(index) => return Ok(index),
                 Err(IndexError::Corrupt(corruption)) => return Err(self.explain(corruption).await),
                 Err(_) => self.store.pause(u32::MAX).await,

@@ -26,6 +26,7 @@ mod dropped;
 mod errors;
 mod heat;
 mod index;
+mod kept_chunks;
 pub mod keys;
 mod label;
 mod layer_copy;
@@ -62,6 +63,7 @@ pub use index::{
     NamedObject, NoRoom, Rejection, RestoredFrom, Retired, RetiredFor, RootSummary, Source,
     TooManyRetired, TopDeltas, summarize_chunk, summarize_root,
 };
+pub use kept_chunks::KeptChunks;
 pub use label::{
     Label, LabelError, Membership, add_endpoint, check_label, init_label, read_label,
     remove_endpoint, reset_endpoints,
@@ -76,7 +78,7 @@ pub use revocations::{
 };
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup};
 pub use scrub_label::scrub_with_label;
-pub use stored::{read_head, read_index, read_index_at, reserve_for_index};
+pub use stored::{read_head, read_index, read_index_at, read_index_keeping, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept, needs_purge};
 pub use upgrade::{OldNote, UpgradeReport, Upgraded, upgrade, upgrade_with_floors};
 pub use upload::{MOST_INLINE_BYTES, Upload, UploadError, Uploaded};

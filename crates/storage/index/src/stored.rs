@@ -15,6 +15,7 @@ use crate::index::{
     Chunk, ChunkRef, Header, Index, IndexBudget, LayerMap, NoRoom, Root, Succession, decode_chunk,
     decode_root, first_number_after_loss,
 };
+use crate::kept_chunks::KeptChunks;
 use crate::keys;
 
 /// Nearly every root fits in this much of the end of its object.
@@ -230,9 +231,19 @@ impl<'a> Indexes<'a> {
 
     /// Reads the chunks that `root` names, and checks the whole.
     pub(crate) async fn load(self, root: Root) -> Result<Index, IndexError> {
+        self.load_keeping(root, None).await
+    }
+
+    /// The same, but it downloads only the chunks that are not `kept`, and adds them to those.
+    pub(crate) async fn load_keeping(
+        self,
+        root: Root,
+        kept: Option<&KeptChunks>,
+    ) -> Result<Index, IndexError> {
         let Root { header, chunks, top } = root;
         let key = header.key();
-        let chunks = self.read_chunks(chunks).try_collect().await?;
+        kept.inspect(|kept| kept.keep_only(&chunks));
+        let chunks = self.read_chunks(chunks, kept).try_collect().await?;
         let index = LayerMap::assemble(chunks, top).and_then(|map| Index::new(header, map));
         Ok(index.map_err(|why| Corruption { key, why })?)
     }
@@ -240,19 +251,25 @@ impl<'a> Indexes<'a> {
     pub(crate) fn read_chunks(
         self,
         chunks: Vec<ChunkRef>,
+        kept: Option<&KeptChunks>,
     ) -> impl Stream<Item = Result<Chunk, IndexError>> {
-        let reads = futures::stream::iter(chunks).map(move |stored| self.read_chunk(stored));
+        let reads = futures::stream::iter(chunks).map(move |stored| self.read_chunk(stored, kept));
         reads.buffered(CHUNK_READS_IN_FLIGHT)
     }
 
-    async fn read_chunk(self, stored: ChunkRef) -> Result<Chunk, IndexError> {
+    async fn read_chunk(self, stored: ChunkRef, kept: Option<&KeptChunks>) -> Result<Chunk, IndexError> {
         let decode = |body: &[u8]| match decode_chunk(body)? {
             (strata, checksum) if checksum == stored.checksum => Ok(strata),
             _ => Err(Malformed("it is not the chunk that the root names")),
         };
+        if let Some(Ok(strata)) = kept.and_then(|kept| kept.get(&stored)).map(|it| decode(&it)) {
+            tokio::task::yield_now().await;
+            return Ok(Chunk { stored, strata: strata.into() });
+        }
         let key = stored.key();
         let request = self.request(Operation::Get, &key, stored.bytes);
-        let found = self.store.get_decoded(request, stored.bytes, decode).await?;
+        let keep = |body: &[u8]| decode(body).inspect(|_| _ = kept.inspect(|it| it.keep(&stored, body)));
+        let found = self.store.get_decoded(request, stored.bytes, keep).await?;
         let (_, strata) = found.required(|| key)?;
         Ok(Chunk { stored, strata: strata.into() })
     }
@@ -298,9 +315,19 @@ pub async fn read_index_at(
     tenant: &TenantName,
     number: u64,
 ) -> Result<Index, IndexError> {
+    read_index_keeping(store, tenant, number, None).await
+}
+
+/// As [`read_index_at`], but it downloads only the chunks that are not `kept`, and adds them to those.
+pub async fn read_index_keeping(
+    store: &Store,
+    tenant: &TenantName,
+    number: u64,
+    kept: Option<&KeptChunks>,
+) -> Result<Index, IndexError> {
     let indexes = Indexes { store, tenant, tries: Tries::Many };
     let (_, root) = indexes.read(number).await?.required(|| keys::index(tenant, number))?;
-    indexes.load(root).await
+    indexes.load_keeping(root, kept).await
 }
 
 /// Sets aside the memory for [`read_index`], and gives the head's header too.

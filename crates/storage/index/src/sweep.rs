@@ -440,7 +440,7 @@ impl Indexes<'_> {
             strata.iter().flat_map(Stratum::tiles).for_each(|tile| visit(&tile.layer));
         };
         visit_strata(&root.top);
-        let mut chunks = pin!(self.read_chunks(root.chunks));
+        let mut chunks = pin!(self.read_chunks(root.chunks, None));
         while let Some(chunk) = chunks.try_next().await? {
             visit_strata(&chunk.strata);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidewell_cache::PrefetchFor;
-use tidewell_index::{Index, NoRoom, Zone, read_heat, read_index, reserve_for_index};
+use tidewell_index::{Index, IndexError, NoRoom, Zone, read_heat, read_index, read_index_keeping, reserve_for_index};
 use tidewell_layer::{Layer, StratumKind};
 use tidewell_types::{Error, Incarnation, PageNo, TenantName};
 use tokio::time::{sleep, timeout};
@@ -78,11 +78,17 @@ pub async fn warm(
         let reserved = reserve_for_index(store, tenant, context.index_budget_for_newcomer()).await;
         let Ok(Some((_memory, header))) = reserved else { return Ok(reserved.err()) };
         let (_, map) = read_heat(store, &header.namespace).await.map_err(Error::unavailable)?;
-        let zones = still_hot(&map);
+        let (zones, chunks) = (still_hot(&map), context.keep_chunks(tenant));
         if zones.is_empty() {
             return Ok(None);
         }
-        let index = Arc::new(read_index(store, tenant).await.map_err(Error::unavailable)?);
+        let index = read_index_keeping(store, tenant, header.number, Some(&chunks)).await;
+        // A commit may have dropped one of its chunks meanwhile.
+        let index = match index {
+            Err(IndexError::Corrupt(_)) => read_index(store, tenant).await,
+            index => index,
+        };
+        let index = Arc::new(index.map_err(Error::unavailable)?);
         if index.incarnation() == incarnation {
             for &(zone, _) in &zones {
                 note(layers_of(&index, zone));

@@ -136,7 +136,7 @@ impl Host {
         slot: &Slot,
         attached: Attached,
     ) -> Result<Box<Committer>, AttachError> {
-        let loaded = attached.load().await;
+        let loaded = attached.with_chunks(self.context.kept_chunks(&slot.name)).load().await;
         if matches!(loaded, Err(AttachError::Corrupt(_))) {
             self.setbacks.lock().insert(slot.name.clone(), Setback::LateDamage);
         }

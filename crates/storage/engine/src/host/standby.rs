@@ -1,7 +1,8 @@
 //! Keeps the hot data of other servers' tenants on the disk, in case they fail over to this one.
 //!
 //! - A standby owns nothing, answers nothing, and only reads the bucket. It repeats the prefetch that
-//!   comes before a planned move, whenever the tenant's index has changed.
+//!   comes before a planned move, whenever the tenant's index has changed. It keeps that index's chunks, so
+//!   that it downloads each once, and an attach here downloads only the newest.
 //! - Its files take only room that is free or cold, and are evicted before any that is being read.
 //! - Its files go once the index or the heat map no longer asks for them, or the leader no longer lists
 //!   the tenant. If the tenant is attached here instead, they become ordinary files.
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_cache::PrefetchFor;
-use tidewell_index::{read_heat, read_index_at, reserve_for_index};
+use tidewell_index::{KeptChunks, read_heat, read_index_keeping, reserve_for_index};
 use tidewell_layer::{Layer, LayerId};
 use tidewell_protocol::control::Standby;
 use tidewell_types::TenantName;
@@ -45,6 +46,7 @@ const UNCLAIMED_FILE_LIFE: Duration = Duration::from_secs(10 * 60);
 struct Follower {
     host: Arc<Host>,
     order: Standby,
+    chunks: Arc<KeptChunks>,
     /// The layers of which it may have put something on the disk.
     held: BTreeMap<LayerId, Arc<Layer>>,
     /// The number of the index whose hot data it last had in full, and when.
@@ -104,8 +106,9 @@ impl Host {
 
     fn follow(self: &Arc<Self>, order: Standby, place: usize) -> Listed {
         let (place, unlisted) = (Arc::new(AtomicUsize::new(place)), CancellationToken::new());
+        let chunks = self.context.keep_chunks(&order.tenant);
         let follower =
-            Follower { host: self.clone(), order, held: BTreeMap::new(), complete: None };
+            Follower { host: self.clone(), order, chunks, held: BTreeMap::new(), complete: None };
         self.spawn(follower.run(place.clone(), unlisted.clone()));
         Listed { place, _unlisted: unlisted.drop_guard() }
     }
@@ -159,7 +162,8 @@ impl Follower {
             return None;
         }
         let zones = still_hot(&read_heat(store, &header.namespace).await.ok()?.1);
-        let index = Arc::new(read_index_at(store, name, header.number).await.ok()?);
+        let index = read_index_keeping(store, name, header.number, Some(&self.chunks));
+        let index = Arc::new(index.await.ok()?);
 
         let called_off = unlisted.child_token();
         let purpose = PrefetchFor::Standby(context.config.standby_bytes_per_second);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_index::last_layers;
+use tidewell_index::{KeptChunks, last_layers};
 use tidewell_layer::{Layer, LayerId};
 use tidewell_protocol::control::{EncodedRoot, Obstacle, WARM_LIMIT};
 use tidewell_types::{Error, Incarnation, SERVING_LEASE, TenantName};
@@ -24,6 +24,8 @@ const ATTACH_PATIENCE: Duration = WARM_LIMIT.saturating_mul(6);
 /// The layers that may have been fetched for one tenant's move.
 pub(super) struct Warmed {
     layers: BTreeMap<LayerId, Arc<Layer>>,
+    /// For the next warming and the attach.
+    _chunks: Arc<KeptChunks>,
     expires: Instant,
 }
 
@@ -61,7 +63,7 @@ impl Host {
         let mut all = self.warmed.lock();
         let warmed = all.entry(tenant.clone()).or_insert_with(|| {
             self.spawn(self.clone().expire_warmed(tenant.clone()));
-            Warmed { layers: BTreeMap::new(), expires }
+            Warmed { layers: BTreeMap::new(), _chunks: self.context.keep_chunks(tenant), expires }
         });
         warmed.expires = expires;
         warmed.layers.extend(layers.into_iter().map(|layer| (layer.id, layer)));

@@ -11,13 +11,14 @@
 //! | 63/64 | Appends, at the latest. They stop no sooner than a sixty-fourth above the least that the indexes have taken since the last attach, less those of the tenants that have left. |
 //! | All | Every attach. So whatever was here fits here again after a restart. |
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
-use tidewell_index::IndexBudget;
-use tidewell_resources::PROCESS_MEMORY;
+use tidewell_index::{IndexBudget, KeptChunks};
+use tidewell_resources::{Meter, PROCESS_MEMORY};
 use tidewell_types::TenantName;
 
 use crate::shared::context::Context;
@@ -32,6 +33,9 @@ pub struct Residents {
     pub names: Mutex<HashSet<TenantName>>,
     /// The least that all indexes have taken since the last attach. Under 59/64 it has no effect, and is not kept up.
     settled_bytes: AtomicU64,
+    /// The chunks of the tenants that may come here, for as long as a standby or a move holds them.
+    kept_chunks: Mutex<HashMap<TenantName, Weak<KeptChunks>>>,
+    kept_chunk_memory: Meter,
 }
 
 impl Context {
@@ -46,6 +50,28 @@ impl Context {
     /// For an index that a standby reads, which must not make an attach fail.
     pub fn index_budget_for_standby(&self) -> IndexBudget<'_> {
         IndexBudget { used: &self.index_memory, limit_bytes: self.config.index_memory_bytes / 2 }
+    }
+
+    /// Keeps the chunks of another server's tenant, until the result is dropped. All such chunks may take
+    /// a sixteenth of what indexes may, and do not count against those, so that no attach fails for them.
+    pub fn keep_chunks(&self, name: &TenantName) -> Arc<KeptChunks> {
+        let Residents { kept_chunks, kept_chunk_memory, .. } = &self.residents;
+        let all = &mut *kept_chunks.lock();
+        if all.len() == all.capacity() {
+            all.retain(|_, kept| kept.strong_count() > 0);
+        }
+        let place = all.entry(name.clone()).or_default();
+        place.upgrade().unwrap_or_else(|| {
+            let limit_bytes = self.config.index_memory_bytes / 16;
+            let kept = Arc::new(KeptChunks::new(kept_chunk_memory.clone(), limit_bytes));
+            *place = Arc::downgrade(&kept);
+            kept
+        })
+    }
+
+    /// The chunks that are being [kept](Context::keep_chunks) for a tenant.
+    pub fn kept_chunks(&self, name: &TenantName) -> Option<Arc<KeptChunks>> {
+        self.residents.kept_chunks.lock().get(name)?.upgrade()
     }
 
     /// For a tenant that has been refused, and has found no other place.

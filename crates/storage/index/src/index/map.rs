@@ -16,7 +16,7 @@ use crate::keys;
 const MOST_LAYER_BYTES: u64 = 128 << 30;
 
 /// How the root names a chunk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ChunkRef {
     pub(crate) name: ObjectName,
     pub(crate) bytes: u64,
