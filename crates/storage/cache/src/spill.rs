@@ -40,10 +40,11 @@ struct Place {
 }
 
 impl Place {
-    /// The segment takes 30 bits, the offset 20 and the length 14. `None` if they do not fit.
+    /// The segment takes 29 bits, the offset 20 and the length 14, which leaves the highest bit to the caller.
+    /// `None` if they do not fit.
     fn encode(&self) -> Option<NonZeroU64> {
         let (segment, Range { start, end }) = (u64::from(self.segment), self.range.clone());
-        let fits = segment >> 30 == 0 && start >> 20 == 0 && (end - start) >> 14 == 0;
+        let fits = segment >> 29 == 0 && start >> 20 == 0 && (end - start) >> 14 == 0;
         NonZeroU64::new(segment << 34 | start << 14 | (end - start)).filter(|_| fits)
     }
 
@@ -65,6 +66,8 @@ struct Segments {
     open: Option<OpenSegment>,
     /// The number of the open segment, or of the next.
     number: u32,
+    /// What the last one held. The next has room for twice that, so that thousands of tenants can have one open.
+    last_bytes: u64,
     /// The numbers of those that may be on the disk, and their highest LSNs.
     sealed: VecDeque<(u32, Lsn)>,
 }
@@ -94,7 +97,7 @@ impl SpillLog {
             self.seal(segments);
         }
         if segments.open.is_none() {
-            segments.open = self.open(segments.number, bytes);
+            segments.open = self.open(segments, bytes);
         }
         let OpenSegment { data, newest, .. } = segments.open.as_mut()?;
         let start = data.len() as u64;
@@ -160,9 +163,10 @@ impl SpillLog {
     }
 
     /// Begins a segment with room for at least `least_bytes`, unless the disk is too far behind.
-    fn open(self: &Arc<Self>, number: u32, least_bytes: u64) -> Option<OpenSegment> {
+    fn open(self: &Arc<Self>, segments: &Segments, least_bytes: u64) -> Option<OpenSegment> {
         let Stage { spilling, held, buffer_bytes, disk_cache, background, .. } = &*self.stage;
-        let bytes = (buffer_bytes / 16).min(SMALL_BYTES).max(least_bytes);
+        let (number, usual_bytes) = (segments.number, 2 * segments.last_bytes.max(4 * least_bytes));
+        let bytes = usual_bytes.min(buffer_bytes / 16).min(SMALL_BYTES).max(least_bytes);
         if spilling.bytes() + bytes > *buffer_bytes || !disk_cache.takes_writes() {
             return None;
         }
@@ -184,7 +188,7 @@ impl SpillLog {
         let Some(OpenSegment { data, newest, charges }) = segments.open.take() else { return };
         let (number, data, disk_cache) =
             (segments.number, Bytes::from(data), &self.stage.disk_cache);
-        segments.number += 1;
+        (segments.number, segments.last_bytes) = (number + 1, data.len() as u64);
         while segments.sealed.pop_front_if(|&mut (oldest, _)| !self.has_extent(oldest)).is_some() {}
         segments.sealed.push_back((number, newest));
         let (key, log) = (self.key(number), Arc::downgrade(self));

@@ -257,7 +257,11 @@ impl<'a> Indexes<'a> {
         reads.buffered(CHUNK_READS_IN_FLIGHT)
     }
 
-    async fn read_chunk(self, stored: ChunkRef, kept: Option<&KeptChunks>) -> Result<Chunk, IndexError> {
+    async fn read_chunk(
+        self,
+        stored: ChunkRef,
+        kept: Option<&KeptChunks>,
+    ) -> Result<Chunk, IndexError> {
         let decode = |body: &[u8]| match decode_chunk(body)? {
             (strata, checksum) if checksum == stored.checksum => Ok(strata),
             _ => Err(Malformed("it is not the chunk that the root names")),
@@ -268,7 +272,8 @@ impl<'a> Indexes<'a> {
         }
         let key = stored.key();
         let request = self.request(Operation::Get, &key, stored.bytes);
-        let keep = |body: &[u8]| decode(body).inspect(|_| _ = kept.inspect(|it| it.keep(&stored, body)));
+        let keep =
+            |body: &[u8]| decode(body).inspect(|_| _ = kept.inspect(|it| it.keep(&stored, body)));
         let found = self.store.get_decoded(request, stored.bytes, keep).await?;
         let (_, strata) = found.required(|| key)?;
         Ok(Chunk { stored, strata: strata.into() })

@@ -33,6 +33,8 @@ const TURNOVERS_PER_HALF_LIFE: f32 = 16.0;
 const BYTES_PER_READ: f32 = 4096.0;
 /// An entry that holds nothing spares no read, but it remembers its page's. It counts as sparing this share.
 const REMEMBERED_WORTH: f32 = 1.0 / 16.0;
+/// One that holds only the place of a spilled page spares a read of the store, which counts as this many.
+const PLACE_WORTH: f32 = 16.0;
 /// A base that was replaced before any image job could want it serves only late reads. It spares this share.
 const REPLACED_WORTH: f32 = 1.0 / 32.0;
 /// One call looks at about this many entries, which takes a millisecond or two.
@@ -176,15 +178,15 @@ impl PagePool {
             }
             let spans = || (0..entry.len()).map(|index| entry.span(index));
             let spared = match spans().map(|span| f32::from(span.records)).sum() {
-                0.0 if entry.changed_at <= floor && entry.newest.place.is_none() => {
-                    REMEMBERED_WORTH
-                }
+                0.0 if entry.newest.place.is_some() => PLACE_WORTH,
+                0.0 if entry.changed_at <= floor => REMEMBERED_WORTH,
                 records => f32::max(records, 1.0),
             };
             let bytes = size_of::<Entry>() + spans().map(Span::tail_capacity).sum::<usize>();
             if !hand.rejects(worth * spared, bytes) {
                 return true;
             }
+            let spilled = entry.spill_tail(&owner, flushed);
             // Damage is left for the page's next use to report.
             let freed_bytes = entry.shed(&self.arena, flushed).unwrap_or(0);
             shed_bytes += freed_bytes;
@@ -192,7 +194,9 @@ impl PagePool {
             if freed_bytes > 0 || !entry.holds_anything() {
                 hand.note_eviction(freed_bytes);
             }
-            entry.holds_anything()
+            let is_spilled =
+                freed_bytes > 0 && spilled.is_some_and(|tail| entry.note_spilled(tail));
+            is_spilled || entry.holds_anything()
         });
         if shed_bytes > 0 {
             owner.raise_floor(flushed);

@@ -45,7 +45,7 @@ pub use page_set::{ChangedLeaf, ChangedPage, PageSet};
 pub use pool::PagePool;
 pub use prefetch::prefetch_pages;
 pub use span::{Base, Damaged, MOST_TAIL_BYTES};
-pub use spill::{Place, Spill};
+pub use spill::{PLACE_WANTED, Place, Spill};
 pub use table::{BaseKind, PageTable};
 pub use upkeep::LoadedTail;
 pub use walk::{Cursor, Walk};

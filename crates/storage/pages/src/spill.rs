@@ -2,24 +2,34 @@
 //!
 //! A span keeps the place of its base for as long as that base is unchanged, so a base is spilled once,
 //! however often it is evicted. No answer depends on a place, since the layers have the base too.
+//!
+//! A tail that is shed above a spilled base is spilled too. Its place then stands for the page that results,
+//! which counts as computed by a reader.
 
 use std::num::NonZeroU64;
 use std::sync::Weak;
 
 use tidewell_types::{Lsn, PageNo};
 
+use crate::entry::Entry;
 use crate::pool::entry_in;
-use crate::span::{Base, Span};
+use crate::span::{Base, Origin, Span};
 use crate::table::{Owner, PageTable};
 use crate::walk::Cursor;
 
 /// Where a spilled base is. Only its [`Spill`] knows what that means, and it gives no place twice.
 pub type Place = NonZeroU64;
 
+/// Stands for the place of a base in memory that has none yet, and that is to get one at its eviction.
+pub const PLACE_WANTED: Place = Place::MAX;
+
 /// What takes a table's bases as they are evicted. It is called under a lock, and must not wait.
 pub trait Spill: Send + Sync {
     /// Where the `packed` base of a span that starts at `lsn` will be. It has been at `place` before.
     fn keep(&self, lsn: Lsn, packed: &[u8], place: Option<Place>) -> Option<Place>;
+
+    /// Where the page will be that `records` make of the one at `beneath`. The last of them is at `lsn`.
+    fn keep_tail(&self, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place>;
 }
 
 impl Span {
@@ -29,6 +39,40 @@ impl Span {
         if let Some((base, spill)) = self.base.take().zip(spill) {
             self.place = base.packed().ok().and_then(|it| spill.keep(self.start, it, self.place));
         }
+        self.place.take_if(|place| *place == PLACE_WANTED);
+    }
+}
+
+/// The page as of `lsn`, whose tail has been spilled.
+pub struct SpilledTail {
+    lsn: Lsn,
+    place: Place,
+}
+
+impl Entry {
+    /// Spills the records up to `through`, which are about to be shed, if the base beneath them is spilled.
+    pub fn spill_tail(&self, owner: &Owner, through: Lsn) -> Option<SpilledTail> {
+        let last = self.index_at(through)?;
+        let first = self.base_beneath(last);
+        let beneath = self.span(first).place.filter(|&place| place != PLACE_WANTED)?;
+        let (mut records, mut newest) = (Vec::new(), None);
+        for span in (first..=last).map(|index| self.span(index)) {
+            for (lsn, record) in span.records().ok()?.take_while(|&(lsn, _)| lsn <= through) {
+                records.push(record);
+                newest = Some(lsn);
+            }
+        }
+        let (lsn, spill) = (newest?, owner.spill.get()?.upgrade()?);
+        Some(SpilledTail { lsn, place: spill.keep_tail(lsn, &records, beneath)? })
+    }
+
+    /// Gives that place to the span which shedding has left at the bottom, and tells whether there is one.
+    pub fn note_spilled(&mut self, SpilledTail { lsn, place }: SpilledTail) -> bool {
+        let is_left = |span: &&mut Span| {
+            span.start == lsn && span.origin == Origin::Cached && span.base.is_none()
+        };
+        let span = self.spans_mut().next().filter(is_left);
+        span.map(|span| (span.place, span.is_computed) = (Some(place), true)).is_some()
     }
 }
 
@@ -49,6 +93,29 @@ impl PageTable {
     pub fn restore(&self, page: PageNo, place: Place, base: Base) {
         self.pool.note_cached(&base);
         self.with_span_at(page, place, |span| _ = span.base.get_or_insert(base));
+    }
+
+    /// Has the base that `page` has in memory as of `lsn` spilled at its eviction, whatever its place so far.
+    pub fn want_spilled(&self, page: PageNo, lsn: Lsn) {
+        let mut leaves = self.lock(page);
+        let Some(entry) = entry_in(&mut leaves, &self.owner, page) else { return };
+        let index = entry.index_at(lsn).map(|last| entry.base_beneath(last));
+        let span = index.and_then(|index| entry.spans_mut().nth(index));
+        if let Some(span) = span.filter(|span| span.base.is_some()) {
+            span.place = Some(PLACE_WANTED);
+        }
+    }
+
+    /// Whether it remembers a read of `page` before the one that is under way.
+    pub fn was_read_before(&self, page: PageNo) -> bool {
+        entry_in(&mut self.lock(page), &self.owner, page).is_some_and(|entry| entry.heat > 1.5)
+    }
+
+    /// Has a base that has been [restored](Self::restore) spilled again at its eviction.
+    pub fn respill(&self, page: PageNo, place: Place) {
+        self.with_span_at(page, place, |span| {
+            span.place = span.base.is_some().then_some(PLACE_WANTED).or(span.place);
+        });
     }
 
     /// Frees a base that has been [restored](Self::restore), for a reader that had no room for it.

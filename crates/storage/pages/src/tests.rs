@@ -32,10 +32,20 @@ struct Spilled(parking_lot::Mutex<Vec<Vec<u8>>>);
 impl Spill for Spilled {
     fn keep(&self, lsn: Lsn, packed: &[u8], place: Option<Place>) -> Option<Place> {
         let bases = &mut *self.0.lock();
+        let place = place.filter(|&place| place != crate::PLACE_WANTED);
         place.inspect(|place| assert!(bases[place.get() as usize - 1] == packed)).or_else(|| {
             bases.push(packed.to_vec());
             Place::new(bases.len() as u64).filter(|_| lsn.0 % 4 != 1)
         })
+    }
+
+    fn keep_tail(&self, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place> {
+        let (mut contents, mut packed) = ([0; PAGE_BYTES], Vec::new());
+        let base = self.0.lock()[beneath.get() as usize - 1].clone();
+        tidewell_types::Record::PackedBase(&base).apply(&SyntheticRedo, &mut contents).unwrap();
+        records.iter().for_each(|record| SyntheticRedo.apply(record, &mut contents).unwrap());
+        tidewell_types::pack(&SyntheticRedo.base_of(&contents), &mut packed);
+        self.keep(lsn, &packed, None)
     }
 }
 
@@ -233,6 +243,7 @@ impl Rig {
             8 => _ = self.put(page, flushed, |_| BaseKind::Image),
             9 => _ = self.put(page, ingested, |_| BaseKind::Materialized),
             10 => _ = self.put(page, ingested, |changed_at| read(changed_at, true)),
+            11 => self.table.want_spilled(page, ingested),
             _ => {}
         }
     }

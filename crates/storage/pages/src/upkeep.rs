@@ -173,13 +173,14 @@ impl PageTable {
     }
 
     /// Takes all the records that the layers have of a page, up to the `floor` at which the load
-    /// began. A page that a reader has cached stays as it is.
+    /// began. A page that a reader has cached, or that is spilled, stays as it is.
     pub fn load(&self, page: PageNo, floor: Lsn, loaded: LoadedTail) -> Result<(), Damaged> {
         let mut leaves = self.lock(page);
         let is_taken = match entry_in(&mut leaves, &self.owner, page) {
             None => self.add_from_layers(&mut leaves, page, floor, loaded.entry),
             Some(entry)
                 if entry.span(0).base.is_none()
+                    && entry.span(0).place.is_none()
                     && entry.span(0).start > loaded.entry.span(0).start
                     && (loaded.entry.changed_at..=floor).contains(&entry.span(0).start) =>
             {

@@ -197,7 +197,7 @@ impl Default for Group {
             write_skew: 0.0,
             old_pages: 0,
             old_intervals: 5,
-            old_deltas: 11,
+            old_deltas: 10,
             page_spacing: 1,
             tenants_of: String::new(),
             awake: 1.0,

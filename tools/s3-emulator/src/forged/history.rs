@@ -26,7 +26,7 @@ pub struct HistoryShape {
     /// How often its oldest images are followed by deltas of a little more than their size, and new images.
     pub intervals: u32,
     /// How many runs of deltas lie above its newest images. As after tiered merges, the oldest two each
-    /// have a sixth of the images' size, and every further three a sixth of the size before.
+    /// have a sixth of the images' size, and every further two a sixth of the size before.
     pub deltas: u32,
 }
 
@@ -66,9 +66,8 @@ impl History {
             return Err(InvalidShape);
         }
         let (images, interval) = ((0, 1), (SLOTS + 1, 1));
-        let tier = |delta: u32| (delta + 1) / 3;
         let top =
-            (0..deltas).map(|it| tier(it).checked_sub(1).map_or((7, 1), |n| (1, 6u64.pow(n))));
+            (0..deltas).map(|it| (it / 2).checked_sub(1).map_or((7, 1), |n| (1, 6u64.pow(n))));
         let past = (0..intervals).flat_map(|_| [interval, images]);
         let (pages, mut runs) = (u64::from(pages), Vec::<Run>::new());
         for (changes, stride) in [images].into_iter().chain(past).chain(top) {

@@ -10,7 +10,7 @@ use super::history::{FIRST_PAGE, History, Run, SLOT_BYTES, SLOTS};
 
 /// A layer ends at this size or at this many entries, as those of a server's compactions do.
 const LAYER_BYTES: u64 = 64 << 20;
-const MOST_ENTRIES: u64 = 1 << 17;
+const MOST_ENTRIES: u64 = 1 << 14;
 const BLOCK_BYTES: u64 = 8 << 10;
 const FOOTER_BYTES: u64 = 32;
 /// A patch has a kind and an offset.

@@ -2,7 +2,8 @@
 //!
 //! A cut is optional, so nothing here fails the merge or may hold it up. A layer that cannot be read
 //! is left alone. A job that is in a hurry spends at most half of its time on loads for cuts, which
-//! matters when thousands of layers lie beneath it and none is on this machine.
+//! matters when thousands of layers lie beneath it and none is on this machine. No turn loads more bytes
+//! of tables than the merge has of input, since those beneath a large tenant's small merge take gigabytes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub struct Beneath<'a> {
     /// no table is loaded twice, however little room the cache has.
     tables: Vec<Option<(LayerId, Arc<CachedIndex>)>>,
     tables_bytes: u64,
+    /// How many more bytes of tables it may load.
+    loadable_bytes: u64,
     /// Each is asked for once, and not again for every page above it.
     unreadable: HashSet<LayerId>,
     loading_time: Duration,
@@ -38,7 +41,8 @@ pub struct Beneath<'a> {
 }
 
 impl<'a> Beneath<'a> {
-    pub fn new(turn: &'a Turn<'a>, view: &'a View, start: Lsn) -> Beneath<'a> {
+    pub fn new(turn: &'a Turn<'a>, view: &'a View, inputs: &[&Stratum]) -> Beneath<'a> {
+        let (start, input_bytes) = (inputs[0].start(), inputs.iter().map(|it| it.bytes()).sum());
         let downward = view.index.map().downward_from(start);
         let deltas = downward.clone().take_while(|it| it.kind() == StratumKind::Delta).count();
         let strata = Vec::from_iter(downward.take(deltas + 1));
@@ -49,6 +53,7 @@ impl<'a> Beneath<'a> {
             tables: vec![None; strata.len()],
             strata,
             tables_bytes: 0,
+            loadable_bytes: turn.buffers.beneath_bytes.max(input_bytes),
             unreadable: HashSet::default(),
             loading_time: Duration::ZERO,
             slice: TimeSlice::default(),
@@ -113,7 +118,9 @@ impl<'a> Beneath<'a> {
         if self.tables_bytes >= self.turn.buffers.beneath_bytes.min(self.turn.memory_bytes()) {
             return table;
         }
-        if table.is_none() && !self.unreadable.contains(&layer.id) && self.has_time() {
+        let may_load = self.loadable_bytes > 0 && !self.unreadable.contains(&layer.id);
+        if table.is_none() && may_load && self.has_time() {
+            self.loadable_bytes = self.loadable_bytes.saturating_sub(layer.tail_bytes.into());
             let began = Instant::now();
             table =
                 timeout(LONGEST_LOAD, cache.table_for_scan(layer)).await.ok().and_then(Result::ok);

@@ -34,7 +34,8 @@ pub async fn write_merged(
 ) -> Result<(), Halt> {
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut scan = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
-    let mut beneath = Beneath::new(turn, view, deltas[0].start());
+    let mut beneath = Beneath::new(turn, view, deltas);
+    output.keep_tables_small();
     output.dropped_pages = deltas.iter().map(|it| it.dropped_pages()).fold(0, u64::saturating_add);
     output.reach(from).await;
     if from == PageNo(0) {

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidewell_cache::PrefetchFor;
-use tidewell_index::{Index, IndexError, NoRoom, Zone, read_heat, read_index, read_index_keeping, reserve_for_index};
+use tidewell_index::{
+    Index, IndexError, NoRoom, Zone, read_heat, read_index, read_index_keeping, reserve_for_index,
+};
 use tidewell_layer::{Layer, StratumKind};
 use tidewell_types::{Error, Incarnation, PageNo, TenantName};
 use tokio::time::{sleep, timeout};

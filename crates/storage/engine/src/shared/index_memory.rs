@@ -12,9 +12,9 @@
 //! | All | Every attach. So whatever was here fits here again after a restart. |
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewell_index::{IndexBudget, KeptChunks};

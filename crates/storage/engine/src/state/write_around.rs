@@ -5,22 +5,33 @@
 //! alone, and one of their bases reaches the disk only when it is evicted, in the tenant's [`SpillLog`].
 //!
 //! The price is paid by reads of history and by a restart, which fetch such layers from the store.
+//!
+//! The same log takes the bases that readers have had from the store. The disk caches layers by the extent,
+//! which does nothing for a hot set that is scattered over a large tenant. And it takes the tails that are shed
+//! above any spilled base, so that such a page does not go back to the store when it is written to:
+//!
+//! ```text
+//! spilled_tail = place_beneath:u64 (length:u16 record{length})+
+//! ```
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tidewell_cache::SpillLog;
-use tidewell_layer::Stratum;
-use tidewell_pages::{Cursor, Place, Spill};
+use tidewell_layer::{LayerId, Stratum};
+use tidewell_pages::{Cursor, PLACE_WANTED, Place, Spill};
 use tidewell_store::Priority;
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Record, Redo, pack};
 
 use crate::compact::BYTES_PER_READ;
 use crate::state::attachment::Attachment;
 use crate::state::reader::Reader;
+
+/// Is set in the place of a spilled tail.
+const TAIL_BIT: u64 = 1 << 63;
 
 #[derive(Default)]
 pub struct WriteAround {
@@ -38,12 +49,29 @@ pub struct Spilled {
     page: PageNo,
     place: Place,
     packed: Bytes,
+    /// How many reads that took.
+    reads: usize,
 }
 
 impl Spill for WriteAround {
     fn keep(&self, lsn: Lsn, packed: &[u8], place: Option<Place>) -> Option<Place> {
-        let log = self.log.get().filter(|_| self.remote.lock().contains(&lsn))?;
-        place.filter(|&place| log.has(place)).or_else(|| log.append(lsn, packed))
+        let log = self.log.get()?;
+        match place {
+            Some(PLACE_WANTED) => log.append(lsn, packed),
+            Some(place) if log.has(in_log(place)?) => Some(place),
+            _ if self.remote.lock().contains(&lsn) => log.append(lsn, packed),
+            _ => None,
+        }
+    }
+
+    fn keep_tail(&self, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place> {
+        let log = self.log.get().filter(|log| in_log(beneath).is_some_and(|it| log.has(it)))?;
+        let mut tail = beneath.get().to_le_bytes().to_vec();
+        for record in records {
+            tail.extend((record.len() as u16).to_le_bytes());
+            tail.extend_from_slice(record);
+        }
+        Some(log.append(lsn, &tail)? | TAIL_BIT)
     }
 }
 
@@ -115,12 +143,8 @@ impl Attachment {
     }
 
     fn note_remote(&self, added: Range<Lsn>) {
-        let Reader { context, pages, write_around, .. } = &self.reader;
-        write_around.log.get_or_init(|| {
-            pages.spill_to(Arc::downgrade(write_around) as _);
-            context.cache.spill_log(self.namespace.tenant.clone(), self.writer.names.next().id())
-        });
-        let remote = &mut *write_around.remote.lock();
+        self.reader.begin_spilling();
+        let remote = &mut *self.reader.write_around.remote.lock();
         *remote = match remote.is_empty() {
             true => added,
             false => remote.start.min(added.start)..remote.end.max(added.end),
@@ -129,6 +153,30 @@ impl Attachment {
 }
 
 impl Reader {
+    /// Whether a page that a read has had to fetch from the store is worth a place on the disk. Once that is
+    /// nearly full, only a page that is read again is, so that a scan displaces nothing.
+    pub fn is_worth_spilling(&self, page: PageNo) -> bool {
+        let cache = &self.context.cache;
+        let limit_bytes = cache.disk_limit_bytes();
+        cache.disk_bytes() < limit_bytes / 4 * 3
+            || limit_bytes > 0 && self.pages.was_read_before(page)
+    }
+
+    /// Has the base that a read has just given `page` as of `lsn` spilled at its eviction.
+    pub fn spill_when_evicted(&self, page: PageNo, lsn: Lsn) {
+        self.begin_spilling();
+        self.pages.want_spilled(page, lsn);
+    }
+
+    fn begin_spilling(&self) {
+        let Reader { context, view, pages, write_around, .. } = self;
+        write_around.log.get_or_init(|| {
+            pages.spill_to(Arc::downgrade(write_around) as _);
+            let tenant = view.load().index.namespace().tenant.clone();
+            context.cache.spill_log(tenant, LayerId(context.store.nonce().to_le_bytes()))
+        });
+    }
+
     /// Reads the base at which a walk of `page` begins, if that was spilled.
     pub async fn read_spilled(
         &self,
@@ -138,15 +186,48 @@ impl Reader {
     ) -> Option<Spilled> {
         let log = self.write_around.log.get()?;
         let place = self.pages.spilled(page, from, lsn)?;
-        Some(Spilled { page, place, packed: log.read(place, priority).await? })
+        let (mut next, mut tails) = (place, Vec::new());
+        while next.get() & TAIL_BIT != 0 {
+            let mut tail = log.read(in_log(next)?, priority).await?;
+            next = Place::new(tail.try_get_u64_le().ok()?)?;
+            tails.push(tail);
+        }
+        let mut packed = log.read(next, priority).await?;
+        if !tails.is_empty() {
+            packed = apply_tails(&*self.context.redo, &packed, &tails)?;
+        }
+        Some(Spilled { page, place, packed, reads: 1 + tails.len() })
     }
 
     /// Puts it back into the page table. A walk must follow at once, before it is evicted again.
-    pub fn restore(&self, Spilled { page, place, packed }: Spilled) -> Place {
+    ///
+    /// A page that has taken more than two reads will be spilled anew, in one piece.
+    pub fn restore(&self, Spilled { page, place, packed, reads }: Spilled) -> Place {
         self.pages.restore(page, place, self.context.page_pool.copy_base(&packed));
+        if reads > 2 {
+            self.pages.respill(page, place);
+        }
         self.context.note_cached_base();
         place
     }
+}
+
+fn in_log(place: Place) -> Option<Place> {
+    Place::new(place.get() & !TAIL_BIT)
+}
+
+/// The packed page that `tails`, of which the newest comes first, make of a `packed` base.
+#[inline(never)]
+fn apply_tails(redo: &dyn Redo, packed: &[u8], tails: &[Bytes]) -> Option<Bytes> {
+    let (mut contents, mut result) = ([0; PAGE_BYTES], Vec::new());
+    Record::PackedBase(packed).apply(redo, &mut contents).ok()?;
+    for mut tail in tails.iter().rev().map(|tail| &tail[..]) {
+        while let Ok(length) = tail.try_get_u16_le() {
+            redo.apply(tail.split_off(..usize::from(length))?, &mut contents).ok()?;
+        }
+    }
+    pack(&redo.base_of(&contents), &mut result);
+    Some(result.into())
 }
 
 fn after(lsn: Lsn) -> Lsn {

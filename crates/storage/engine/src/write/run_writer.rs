@@ -22,6 +22,8 @@ use crate::state::attachment::Attachment;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
+/// A merge's layers last, and leave the disk. With this many runs a table has about 150 KB.
+const MAX_MERGED_RUNS: usize = 1 << 14;
 /// A stratum is never divided among chunks of the index, and each layer costs a PUT. So once a
 /// stratum has this many layers, the rest have at least the server's own size.
 const MAX_SMALL_LAYERS: usize = 4096;
@@ -81,9 +83,9 @@ struct Current {
 }
 
 impl Current {
-    fn is_full_before(&self, page: PageNo, layer_bytes: u64) -> bool {
+    fn is_full_before(&self, page: PageNo, layer_bytes: u64, most_runs: usize) -> bool {
         self.first_page < page
-            && (self.writer.version_bytes() >= layer_bytes || self.writer.runs() >= MAX_RUNS)
+            && (self.writer.version_bytes() >= layer_bytes || self.writer.runs() >= most_runs)
     }
 }
 
@@ -92,6 +94,7 @@ pub struct RunWriter<'a> {
     audit: Box<Audit<'a>>,
     destination: Destination,
     layer_bytes: u64,
+    most_runs: usize,
     expected_bytes: u64,
     /// For the extents that it is filling and uploading.
     memory_bytes: u64,
@@ -131,6 +134,7 @@ impl<'a> RunWriter<'a> {
             audit: Box::new(audit),
             destination,
             layer_bytes: attachment.layer_bytes(),
+            most_runs: MAX_RUNS,
             expected_bytes,
             memory_bytes: u64::MAX,
             current: None,
@@ -155,6 +159,11 @@ impl<'a> RunWriter<'a> {
         RunWriter { shared_layers: Some(layers), ..self }
     }
 
+    /// Makes it the writer of a merge.
+    pub fn keep_tables_small(&mut self) {
+        self.most_runs = MAX_MERGED_RUNS;
+    }
+
     /// Bounds the output that it keeps in memory, and the layers that it uploads behind the current
     /// one, from its next layer on.
     pub fn hold_at_most(&mut self, bytes: u64, layers: usize) {
@@ -167,7 +176,11 @@ impl<'a> RunWriter<'a> {
         if self.shared_layers.map_or(self.tiles.len(), |it| it.load(Relaxed)) >= MAX_SMALL_LAYERS {
             self.layer_bytes = self.layer_bytes.max(self.attachment.context.config.layer_bytes);
         }
-        if self.current.as_ref().is_some_and(|it| it.is_full_before(page, self.layer_bytes)) {
+        if self
+            .current
+            .as_ref()
+            .is_some_and(|it| it.is_full_before(page, self.layer_bytes, self.most_runs))
+        {
             self.end_layer().await;
             // Layers may be so small that none has the bytes of a turn.
             self.attachment.context.give_way().await;
@@ -315,7 +328,9 @@ impl<'a> RunWriter<'a> {
     /// layers does not get longer turns by that.
     pub fn may_pause_at(&self, page: PageNo) -> bool {
         let layer_bytes = self.layer_bytes.min(self.attachment.context.config.layer_bytes);
-        self.current.as_ref().is_none_or(|current| current.is_full_before(page, layer_bytes))
+        self.current
+            .as_ref()
+            .is_none_or(|current| current.is_full_before(page, layer_bytes, self.most_runs))
     }
 
     /// Ends the current layer, and waits for its upload. No buffer is left.

@@ -45,6 +45,7 @@ mod read_memory;
 mod reads;
 mod receipts;
 mod recovery;
+mod scattered;
 mod server;
 mod settings;
 mod slow_reads;
