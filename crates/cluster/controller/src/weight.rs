@@ -1,8 +1,8 @@
 //! What a tenant takes of a server's cores, memory and cache.
 //!
 //! The costs are fixed estimates that leave some slack. By them, 300,000 reads and 500 MB of log a
-//! second fill 16 cores, 80,000 idle tenants fill 8 GB of memory, and 200 TB of layers fill a cache
-//! of 2 TB.
+//! second fill 16 cores, and 80,000 small idle tenants fill 8 GB of memory. History that nobody reads
+//! takes only the memory of its index.
 
 use std::array;
 use std::iter::Sum;
@@ -14,8 +14,8 @@ use tidewell_protocol::http::Capacity;
 const READ_CPU_US: u64 = 27;
 const LOG_KB_CPU_US: u64 = 14;
 const COMMIT_CPU_US: f64 = 1000.0;
-/// A hundredth of a tenant's layers is taken to be hot.
-const CACHED_KB_A_STORED_MB: u64 = 10;
+const EXTRA_READ_CPU_US: u64 = 15;
+const COMPACTED_KB_CPU_US: u64 = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Resource {
@@ -35,14 +35,17 @@ pub(crate) struct Weight([u64; 3]);
 
 impl Weight {
     pub(crate) const IDLE: Weight = Weight([20, 100, 0]);
-    /// Amounts that matter about equally: 75 reads a second, one tenant, and 50 GB of layers.
+    /// Amounts that matter about equally: 75 reads a second, one tenant, and 500 MB of hot data.
     pub(crate) const UNIT: Weight = Weight([2000, 100, 500_000]);
 
     pub(crate) fn of_tenant(load: Load, commits_per_second: f64) -> Weight {
         let cpu_us = u64::from(load.reads_per_second) * READ_CPU_US
             + u64::from(load.ingest_kb_per_second) * LOG_KB_CPU_US
+            + u64::from(load.extra_reads_per_second) * EXTRA_READ_CPU_US
+            + u64::from(load.compacted_kb_per_second) * COMPACTED_KB_CPU_US
             + (commits_per_second * COMMIT_CPU_US) as u64;
-        Weight::IDLE + Weight([cpu_us, 0, u64::from(load.stored_mb) * CACHED_KB_A_STORED_MB])
+        let index_kb = u64::from(load.index_kb).saturating_sub(Weight::IDLE[Resource::Memory]);
+        Weight::IDLE + Weight([cpu_us, index_kb, u64::from(load.hot_mb) * 1000])
     }
 
     /// No amount is 0.
@@ -97,5 +100,30 @@ impl Sub for Weight {
 impl Sum for Weight {
     fn sum<I: Iterator<Item = Weight>>(weights: I) -> Weight {
         weights.fold(Weight::default(), Weight::add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percent(tenants: usize, load: Load) -> u64 {
+        let server =
+            Weight::of_server(Capacity { cores: 16, memory_mb: 64_000, disk_mb: 2_000_000 });
+        let weight: Weight = (0..tenants).map(|_| Weight::of_tenant(load, 0.0)).sum();
+        weight.percent_of(server).unwrap()
+    }
+
+    #[test]
+    fn history_weighs_only_by_its_index_and_by_what_is_read_of_it() {
+        let idle = Load { stored_mb: 50_000, index_kb: 170, ..Load::default() };
+        assert_eq!(percent(4000, idle), 1);
+        assert_eq!(percent(4000, Load { hot_mb: 258, ..idle }), 50);
+    }
+
+    #[test]
+    fn deep_misses_and_compaction_weigh_on_the_cores() {
+        assert_eq!(percent(1, Load { extra_reads_per_second: 160_000, ..Load::default() }), 15);
+        assert_eq!(percent(1, Load { compacted_kb_per_second: 800_000, ..Load::default() }), 10);
     }
 }

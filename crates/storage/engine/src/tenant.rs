@@ -191,6 +191,11 @@ impl Tenant {
         decide(&WritePressure::on(&self.0), 0).cause()
     }
 
+    /// About how much of its layers has been read lately.
+    pub fn hot_bytes(&self) -> u64 {
+        crate::heat::hot_bytes(&self.0)
+    }
+
     /// Its traffic since the last call.
     pub fn take_traffic(&self) -> Traffic {
         self.0.reader.traffic.take()

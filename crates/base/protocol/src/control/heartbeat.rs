@@ -194,27 +194,53 @@ pub enum StoreReach {
     Lost,
 }
 
-/// What a tenant costs its server. In JSON it is an array of the three numbers.
+/// What a tenant costs its server. In JSON it is an array of these numbers, and missing ones are 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "[u32; 3]", into = "[u32; 3]")]
+#[serde(from = "Vec<u32>", into = "[u32; 7]")]
 pub struct Load {
     /// Pages read each second.
     pub reads_per_second: u32,
     /// Log taken each second, in KB.
     pub ingest_kb_per_second: u32,
-    /// The size of its layers, which compete for the disk, in MB.
+    /// The size of its layers, in MB.
     pub stored_mb: u32,
+    /// About how much of those is being read, and so competes for the disk, in MB.
+    pub hot_mb: u32,
+    /// The memory of its index, in KB.
+    pub index_kb: u32,
+    /// Reads of files each second, beyond the first of each miss.
+    pub extra_reads_per_second: u32,
+    /// What its compactions read each second, in KB.
+    pub compacted_kb_per_second: u32,
 }
 
-impl From<[u32; 3]> for Load {
-    fn from([reads_per_second, ingest_kb_per_second, stored_mb]: [u32; 3]) -> Load {
-        Load { reads_per_second, ingest_kb_per_second, stored_mb }
+impl<Numbers: IntoIterator<Item = u32>> From<Numbers> for Load {
+    fn from(numbers: Numbers) -> Load {
+        let mut numbers = numbers.into_iter();
+        let mut next = || numbers.next().unwrap_or(0);
+        Load {
+            reads_per_second: next(),
+            ingest_kb_per_second: next(),
+            stored_mb: next(),
+            hot_mb: next(),
+            index_kb: next(),
+            extra_reads_per_second: next(),
+            compacted_kb_per_second: next(),
+        }
     }
 }
 
-impl From<Load> for [u32; 3] {
-    fn from(load: Load) -> [u32; 3] {
-        [load.reads_per_second, load.ingest_kb_per_second, load.stored_mb]
+impl From<Load> for [u32; 7] {
+    fn from(load: Load) -> [u32; 7] {
+        [
+            load.reads_per_second,
+            load.ingest_kb_per_second,
+            load.stored_mb,
+            load.hot_mb,
+            load.index_kb,
+            load.extra_reads_per_second,
+            load.compacted_kb_per_second,
+        ]
     }
 }
 

@@ -53,7 +53,7 @@ impl Placement {
 
     fn describe(&self, name: &TenantName) -> TenantLoad {
         let tenant = &self.tenants[name];
-        let Load { reads_per_second, ingest_kb_per_second, stored_mb } = self.load(name);
+        let Load { reads_per_second, ingest_kb_per_second, stored_mb, .. } = self.load(name);
         TenantLoad {
             tenant: name.clone(),
             server: tenant.server(),

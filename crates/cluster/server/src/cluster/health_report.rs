@@ -172,15 +172,21 @@ impl LoadMeter {
         self.since += period;
         let rate = |count: u64| (count as f64 / period.as_secs_f64()) as u32;
         let load = |tenant: Tenant| {
-            let Traffic { reads, ingested_bytes } = tenant.take_traffic();
+            let Traffic { reads, ingested_bytes, extra_reads, compacted_bytes } =
+                tenant.take_traffic();
+            let size = |bytes: u64, unit: u64| (bytes / unit).try_into().unwrap_or(u32::MAX);
             let load = Load {
                 reads_per_second: rate(reads),
                 ingest_kb_per_second: rate(ingested_bytes / 1000),
-                stored_mb: (tenant.index().map().bytes() / 1_000_000)
-                    .try_into()
-                    .unwrap_or(u32::MAX),
+                stored_mb: size(tenant.index().map().bytes(), 1_000_000),
+                hot_mb: size(tenant.hot_bytes(), 1_000_000),
+                index_kb: size(tenant.index().memory_bytes(), 1000),
+                extra_reads_per_second: rate(extra_reads),
+                compacted_kb_per_second: rate(compacted_bytes / 1000),
             };
-            (load != Load::default()).then(|| (tenant.namespace().tenant.clone(), load))
+            // An index of less than 1 MB of layers takes no more than any tenant's.
+            (Load { index_kb: 0, ..load } != Load::default())
+                .then(|| (tenant.namespace().tenant.clone(), load))
         };
         Some(host.tenants().into_iter().filter_map(load).collect())
     }

@@ -107,6 +107,7 @@ impl<'a> JobProgress<'a> {
     }
 
     pub fn note_read(&self, bytes: u64) {
+        self.attachment.reader.traffic.record_compaction(bytes);
         let before = self.read_bytes.fetch_add(bytes, Relaxed);
         if let more @ 1.. = self.covered(before + bytes) - self.covered(before) {
             self.attachment.covered_deltas.fetch_add(more, Relaxed);

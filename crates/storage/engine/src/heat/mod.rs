@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use tidewell_index::{Index, Zone};
 use tidewell_layer::StratumKind;
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 
 pub use self::fill::fill_in_rounds;
 pub use self::prefetch::{fetch_zones, layers_of, prefetch, warm};
@@ -61,6 +61,14 @@ fn past(index: &Index, lsn: Lsn) -> Option<Lsn> {
     }
     let stratum = index.map().downward_from(lsn).next()?;
     Some(stratum.end().min(Lsn(stratum.start().0.saturating_add(1))))
+}
+
+/// The size of the hot zones' pages, or of the newest images and the deltas above them if that is less.
+pub fn hot_bytes(attachment: &Attachment) -> u64 {
+    let top = attachment.reader.view.load().index_load.top;
+    let zone_pages = Zone::of(PageNo(0), None).pages().end().0 + 1;
+    let zones = attachment.heat.tally.lock().len() as u64;
+    (zones * zone_pages * PAGE_BYTES as u64).min(top.image_bytes + top.delta_bytes)
 }
 
 /// Forgets what was hot, here and in the store.

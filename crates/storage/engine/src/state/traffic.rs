@@ -24,6 +24,10 @@ pub struct Traffic {
     pub reads: u64,
     /// The log that was taken.
     pub ingested_bytes: u64,
+    /// The reads of files beyond the first of each miss.
+    pub extra_reads: u64,
+    /// What its compactions have read.
+    pub compacted_bytes: u64,
 }
 
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub struct TrafficCounter {
     pub reads: ReadCount,
     reported_reads: AtomicU64,
     ingested_bytes: AtomicU64,
+    extra_reads: AtomicU64,
+    compacted_bytes: AtomicU64,
     /// The count of reads when it was last looked at, and when it was last seen to have grown.
     last_read: Mutex<(u64, Option<Instant>)>,
     /// Reads of files that compaction would have spared, and that have paid for no job yet.
@@ -47,9 +53,14 @@ impl TrafficCounter {
         self.ingested_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
+    pub fn record_compaction(&self, read_bytes: u64) {
+        self.compacted_bytes.fetch_add(read_bytes, Relaxed);
+    }
+
     /// Notes that a read above the newest images needed so many files.
     pub fn record_depth(&self, files: usize) {
         if let excess @ 1.. = files.saturating_sub(1) as u64 {
+            self.extra_reads.fetch_add(excess, Relaxed);
             let before = self.excess_reads.fetch_add(excess, Relaxed);
             if before % EXCESS_READS_PER_REVIEW + excess >= EXCESS_READS_PER_REVIEW {
                 self.excess_reads_grew.notify_one();
@@ -83,7 +94,10 @@ impl TrafficCounter {
     pub fn take(&self) -> Traffic {
         let total = self.reads.get() / READS_PER_BATCH * READS_PER_BATCH;
         let reads = total.saturating_sub(self.reported_reads.fetch_max(total, Relaxed));
-        Traffic { reads, ingested_bytes: self.ingested_bytes.swap(0, Relaxed) }
+        let [ingested_bytes, extra_reads, compacted_bytes] =
+            [&self.ingested_bytes, &self.extra_reads, &self.compacted_bytes]
+                .map(|count| count.swap(0, Relaxed));
+        Traffic { reads, ingested_bytes, extra_reads, compacted_bytes }
     }
 }
 

@@ -198,3 +198,34 @@ fn a_standby_whose_files_are_erased_fetches_them_again() {
         assert_eq!(BTreeSet::from_iter(second.local_files()), files);
     });
 }
+
+#[test]
+fn a_standby_a_move_and_their_attach_download_each_chunk_of_the_index_once() {
+    for is_standby in [true, false] {
+        simulate(async {
+            let first = Server::new(setup());
+            let mut subject = Checked::create(&first, "t").await;
+            subject.fill(0..600).await;
+            subject.compact().await;
+            make_hot(&subject, &[0]).await;
+            let second = first.neighbour();
+            let (name, incarnation) =
+                (subject.tenant.namespace().tenant.clone(), subject.tenant.incarnation());
+            for _ in 0..3 {
+                match is_standby {
+                    true => stand_by(&second, &[&subject]).await,
+                    false => _ = second.host.warm(name.clone(), incarnation, MINUTE).await.unwrap(),
+                }
+                subject.touch(0..2).await;
+                subject.flush().await;
+            }
+            let subject = subject.successor(&second).await;
+            let requests = second.bucket.take_log().into_iter();
+            let reads = requests.filter(|it| !it.is_write() && it.key.ends_with(".chunk"));
+            let keys = Vec::from_iter(reads.map(|it| it.key));
+            assert!(!keys.is_empty());
+            assert_eq!(keys.len(), BTreeSet::from_iter(&keys).len(), "{keys:?}");
+            subject.check_at(subject.tip()).await;
+        });
+    }
+}

@@ -518,3 +518,19 @@ fn warmed_files_stay_only_on_the_server_to_which_the_tenant_moves() {
         assert_eq!(warm_places(&target, &subject, subject.tip()).await, [0, 20_480]);
     });
 }
+
+#[test]
+fn only_what_has_been_read_lately_counts_as_hot() {
+    simulate_for(6 * HOUR, async {
+        let server = Server::new(setup());
+        let subject = spread_out(&server, "t").await;
+        assert_eq!(subject.tenant.hot_bytes(), 0);
+        assert!(subject.tenant.take_traffic().compacted_bytes > 0);
+        make_hot(&subject, &PLACES).await;
+        let images = subject.tenant.index().map().iter().next_back().unwrap().bytes();
+        assert_eq!(subject.tenant.hot_bytes(), images);
+        server.host.keep_publishing_heat();
+        sleep(2 * HOUR).await;
+        assert_eq!(subject.tenant.hot_bytes(), 0);
+    });
+}

@@ -52,12 +52,14 @@ fn a_small_gap_or_a_short_one_or_pinned_tenants_move_nothing() {
 }
 
 #[test]
-fn reads_ingest_and_size_each_outweigh_the_count() {
+fn reads_ingest_and_hot_data_each_outweigh_the_count() {
     // An idle tenant takes no cache, so in the last case one moves the other way.
     let [one_move, swap] = [(1, vec![2, 4]), (2, vec![3, 3])];
-    for (load, expected) in
-        [([7500, 0, 0], &one_move), ([0, 12_500, 0], &one_move), ([0, 0, 5_000_000], &swap)]
-    {
+    for (load, expected) in [
+        ([7500, 0, 0, 0], &one_move),
+        ([0, 12_500, 0, 0], &one_move),
+        ([0, 0, 5_000_000, 50_000], &swap),
+    ] {
         let mut world = World::with_tenants(&[3, 3], false);
         let loads = Some(["0-0", "0-1", "0-2"].map(|tenant| (name(tenant), load.into())).into());
         world.report(0, HealthReport { loads, ..HealthReport::default() });

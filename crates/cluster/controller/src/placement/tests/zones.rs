@@ -212,7 +212,8 @@ fn a_balanced_cluster_of_any_sizes_seldom_moves_a_tenant_because_loads_waver() {
         let (mut balancer, mut moves) = (Balancer::default(), Vec::new());
         for _ in 0..1200 {
             let mut waver = |amount| amount / 100 * random.u32(90..=110);
-            let loads = usual.iter().map(|(name, it)| (name.clone(), it.map(&mut waver).into()));
+            let load = |[reads, log, stored]: [u32; 3]| [reads, log, stored, stored / 100].into();
+            let loads = usual.iter().map(|(name, it)| (name.clone(), load(it.map(&mut waver))));
             let health = HealthReport { loads: Some(loads.collect()), ..HealthReport::default() };
             (0..4).for_each(|server| world.report(server, health.clone()));
             moves.extend(world.balance(&mut balancer, 3, &[Well; 4]));
