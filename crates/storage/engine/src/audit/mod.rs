@@ -29,6 +29,7 @@ use tidewell_types::{Lsn, PageNo};
 pub use self::claim::{Claim, Taken};
 use self::strata::StrataAudit;
 pub use self::table_copies::TableCopies;
+use crate::compact::parts::Part;
 use crate::compact::turn::{Halt, Turn};
 use crate::state::attachment::Attachment;
 
@@ -113,6 +114,12 @@ enum Input<'a> {
     Strata(StrataAudit<'a>),
 }
 
+/// What the audit of one [part](crate::compact::parts) of a stratum has found.
+pub struct AuditedPart {
+    pages: Result<Part, Unaccounted>,
+    last: Option<(PageNo, Lsn)>,
+}
+
 /// The account of one new stratum.
 pub struct Audit<'a> {
     input: Input<'a>,
@@ -131,7 +138,32 @@ impl<'a> Audit<'a> {
 
     /// For the merge or the images of `inputs`, oldest first.
     pub fn of_strata(inputs: impl IntoIterator<Item = &'a Stratum>) -> Self {
-        Audit::of(Input::Strata(StrataAudit::new(Vec::from_iter(inputs))))
+        Audit::of_part(inputs, PageNo(0))
+    }
+
+    /// The same for the pages from `first` on.
+    pub fn of_part(inputs: impl IntoIterator<Item = &'a Stratum>, first: PageNo) -> Self {
+        Audit::of(Input::Strata(StrataAudit::new(Vec::from_iter(inputs), first)))
+    }
+
+    /// The verdict on the pages that it has compared, for the audit of the whole stratum.
+    pub fn into_part(self) -> AuditedPart {
+        let pages = match self.input {
+            Input::Log { .. } => Err(Unaccounted::Positions),
+            Input::Strata(strata) => strata.into_part(),
+        };
+        AuditedPart { pages: self.fault.map_or(pages, Err), last: self.last }
+    }
+
+    /// Takes the next part of the stratum, which has these `tiles`.
+    pub fn append(&mut self, part: AuditedPart, tiles: &[Tile]) {
+        tiles.first().inspect(|tile| self.note_tile(tile.first_page));
+        let appended = part.pages.and_then(|pages| match &mut self.input {
+            Input::Log { .. } => Err(Unaccounted::Positions),
+            Input::Strata(strata) => strata.append(pages),
+        });
+        self.fault = self.fault.take().or(appended.err());
+        self.last = self.last.max(part.last);
     }
 
     fn of(input: Input<'a>) -> Self {

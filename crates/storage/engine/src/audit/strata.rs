@@ -18,6 +18,7 @@ use tidewell_types::{Lsn, PageNo};
 
 use super::Unaccounted;
 use super::claim::{Claim, Evidence, Taken};
+use crate::compact::parts::Part;
 use crate::compact::turn::{Halt, Turn, Unreadable};
 use crate::shared::time_slice::TimeSlice;
 
@@ -29,6 +30,8 @@ const WINDOW_BLOCKS: u32 = 128;
 pub struct StrataAudit<'a> {
     /// Oldest first. There is at least one.
     inputs: Vec<&'a Stratum>,
+    /// The first page that it answers for.
+    first: PageNo,
     /// The first page that has not been compared.
     next: Option<PageNo>,
     /// For the pages from there on.
@@ -36,8 +39,24 @@ pub struct StrataAudit<'a> {
 }
 
 impl<'a> StrataAudit<'a> {
-    pub fn new(inputs: Vec<&'a Stratum>) -> Self {
-        StrataAudit { inputs, next: Some(PageNo(0)), claims: Vec::new() }
+    pub fn new(inputs: Vec<&'a Stratum>, first: PageNo) -> Self {
+        StrataAudit { inputs, first, next: Some(first), claims: Vec::new() }
+    }
+
+    /// The pages that it has compared.
+    pub fn into_part(self) -> Result<Part, Unaccounted> {
+        match self.claims.first() {
+            Some(claim) => Err(Unaccounted::Unaudited(claim.page)),
+            None => Ok(Part { first: self.first, end: self.next }),
+        }
+    }
+
+    /// Takes the pages that another audit has compared, which must be the next ones.
+    pub fn append(&mut self, part: Part) -> Result<(), Unaccounted> {
+        match std::mem::replace(&mut self.next, part.end) {
+            next if next == Some(part.first) => Ok(()),
+            next => Err(Unaccounted::Unaudited(next.unwrap_or(part.first))),
+        }
     }
 
     pub fn end(&self) -> Lsn {

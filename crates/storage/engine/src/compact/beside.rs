@@ -9,6 +9,7 @@
 //! No two of a tenant's running jobs have a delta in common, and none removes what another reads.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -45,7 +46,7 @@ pub enum Beside<'a> {
 
 /// Runs a job, and others beside it. Beside a job of the top, those have up to `most_bytes`.
 pub fn run<'a>(
-    attachment: &'a Attachment,
+    attachment: &'a Arc<Attachment>,
     plan: Plan,
     mut first_turn: FirstTurn<'a>,
     most_bytes: u64,
@@ -94,7 +95,11 @@ pub fn run<'a>(
 impl Beside<'_> {
     /// Runs the jobs that come due during `job`. A merge may be long too, and so has merges beside it.
     /// Those are at most half its size, so that the whole ends soon after `job`.
-    pub async fn run_during<T>(self, attachment: &Attachment, job: impl Future<Output = T>) -> T {
+    pub async fn run_during<T>(
+        self,
+        attachment: &Arc<Attachment>,
+        job: impl Future<Output = T>,
+    ) -> T {
         let done = CancellationToken::new();
         let job = async {
             let _done = done.drop_guard_ref();

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewell_layer::StratumKind;
 use tidewell_resources::Debt;
 
+use super::parts::Part;
 use super::plan::{Demand, Strata, above_damage};
 use crate::audit::TableCopies;
 use crate::state::attachment::Attachment;
@@ -87,9 +88,10 @@ fn own_deltas<'a>(attachment: &Attachment, strata: impl Strata<'a>) -> usize {
 /// outruns compaction takes log at the pace of the job, and is not held until that commits.
 pub struct JobProgress<'a> {
     attachment: &'a Attachment,
+    pub part: Part,
     pub input_bytes: u64,
     /// By how much its commit will lower the depth.
-    deltas: usize,
+    pub deltas: usize,
     read_bytes: AtomicU64,
     /// Of the layers that it has opened, and not yet audited.
     pub table_copies: Arc<TableCopies>,
@@ -99,6 +101,7 @@ impl<'a> JobProgress<'a> {
     pub fn new(attachment: &'a Attachment, input_bytes: u64, deltas: usize) -> Self {
         JobProgress {
             attachment,
+            part: Part::WHOLE,
             input_bytes,
             deltas,
             read_bytes: 0.into(),
@@ -108,6 +111,11 @@ impl<'a> JobProgress<'a> {
 
     pub fn note_read(&self, bytes: u64) {
         self.attachment.reader.traffic.record_compaction(bytes);
+        self.cover(bytes);
+    }
+
+    /// Counts bytes as read, for a part that has ended.
+    pub fn cover(&self, bytes: u64) {
         let before = self.read_bytes.fetch_add(bytes, Relaxed);
         if let more @ 1.. = self.covered(before + bytes) - self.covered(before) {
             self.attachment.covered_deltas.fetch_add(more, Relaxed);

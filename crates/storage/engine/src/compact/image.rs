@@ -11,6 +11,7 @@ use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pac
 
 use super::from_memory::{FromMemory, Stopped};
 use super::imaging::Imaging;
+use super::parts::Part;
 use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Halt, Turn, Unreadable};
@@ -36,7 +37,10 @@ pub async fn write_images(
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
     let mut writer = ImageWriter { output, turn, lsn, work: 0 };
-    if let Some(memory) = FromMemory::begin(turn, claim, base, deltas).await {
+    // Only one job at a time can make images from the page table.
+    if turn.part() == Part::WHOLE
+        && let Some(memory) = FromMemory::begin(turn, claim, base, deltas).await
+    {
         turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
         match memory.write(&mut writer, from).await? {
             Stopped::Done => return Ok(None),
@@ -49,7 +53,8 @@ pub async fn write_images(
     // No layer has been begun at `page` yet, so the next turn can begin one there.
     let stops_at = |output: &RunWriter, page, after| page > after && turn.ends_before(output, page);
 
-    let (spans, mut readahead) = (spans_of(base), Readahead::default());
+    let (mut spans, mut readahead) = (spans_of(base), Readahead::default());
+    spans.retain(|(pages, _)| turn.part().ends_after(*pages.start()));
     let mut spans = spans[spans.partition_point(|(it, _)| *it.end() < from)..].iter();
     while let Some(&(ref pages, old_layer)) = spans.next() {
         let first = from.max(*pages.start());
@@ -75,6 +80,7 @@ pub async fn write_images(
         let mut old = Scan::open_one(turn, input, loaded, from, bytes).await?;
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
+            && turn.part().ends_after(page)
         {
             if stops_at(writer.output, page, first) {
                 return Ok(Some(page));

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, select};
+use futures::future::{BoxFuture, Either, select, try_join_all};
 use tidewell_index::Edit;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::JobProgress;
@@ -24,12 +25,12 @@ use super::plan::{BYTES_PER_READ, Plan};
 use super::requester::Requester;
 use super::scheduler::JobPermit;
 use super::turn::{Halt, REVIEW_PERIOD, Turn, Unreadable};
-use super::{RETRY_AFTER, image, merge, refusal};
+use super::{RETRY_AFTER, image, merge, parts, refusal};
 use crate::audit::{Audit, Unaccounted};
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
 use crate::write::retire::shed_flushed;
-use crate::write::run_writer::{Destination, RunWriter, Written};
+use crate::write::run_writer::{Destination, RunWriter, Written, WrittenPart};
 
 /// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
 const STALL: Duration = Duration::from_secs(12);
@@ -114,7 +115,7 @@ async fn try_admit<'a>(
 /// Once it is `superseded`, a job that has not begun to commit ends
 /// without effect. So does a merge that finds [too many runs](Halt::TooManyRuns) of one page.
 pub async fn run<'a>(
-    attachment: &'a Attachment,
+    attachment: &'a Arc<Attachment>,
     plan: &Plan,
     requester: Requester,
     first_turn: FirstTurn<'a>,
@@ -142,45 +143,119 @@ pub async fn run<'a>(
         plan.input_bytes(),
         if is_past { 0 } else { plan.deltas_saved() },
     );
-    let mut job = Job {
-        attachment,
-        requester,
-        plan,
-        view,
-        progress: &progress,
-        output: RunWriter::new(
-            attachment,
-            destination,
-            expected_bytes,
-            Audit::of_strata(plan.inputs()),
-        ),
-        wanted_bytes: Buffers::wanted_bytes(plan.input_bytes()),
-        next_page: PageNo(0),
-        began: Instant::now(),
-        advanced_at: Instant::now(),
-        refused: Vec::new(),
-        patience: STALL,
-        stalls: 0,
-        first_turn,
-    };
-    let failure = match select(pin!(job.write()), superseded).await {
-        Either::Left((Ok(()), _)) => None,
-        Either::Left((Err(Halt::Unreadable(failure)), _)) => Some(failure),
-        Either::Left((Err(Halt::Unaccounted(why)), _)) => {
-            return Err(Box::pin(refuse(attachment, plan, &why)).await);
+    let task = Task { requester, destination, expected_bytes };
+    let write = async {
+        match count_parts(attachment, plan) {
+            1 => Ok(vec![task.write(attachment, plan, view, &progress, first_turn).await?]),
+            count => {
+                drop(first_turn);
+                Box::pin(task.write_in_parts(attachment, plan, view, &progress, count)).await
+            }
         }
-        _ => {
+    };
+    let parts = match select(pin!(write), superseded).await {
+        Either::Left((Ok(parts), _)) => Ok(parts),
+        Either::Left((Err(halt), _)) => Err(Some(halt)),
+        Either::Right(_) => Err(None),
+    };
+    let written = match parts {
+        Ok(parts) => {
+            let audit = Audit::of_strata(plan.inputs());
+            let mut output = Box::new(RunWriter::new(attachment, destination, 0, audit));
+            parts.into_iter().for_each(|part| output.append(part));
+            Box::pin(output.finish(start, last.end())).await
+        }
+        Err(Some(Halt::Unaccounted(why))) => Err(why),
+        Err(Some(Halt::Unreadable(failure))) => {
+            return Err(Box::pin(give_up(attachment, plan, requester, failure)).await);
+        }
+        Err(_) => {
             attachment.wake.sweeper.notify_one();
             return Ok(());
         }
     };
-    let Some(failure) = failure else {
-        return match Box::pin(job.output.finish(start, last.end())).await {
-            Ok(written) => Box::pin(commit(attachment, plan, Some(written), is_past)).await,
-            Err(why) => Err(Box::pin(refuse(attachment, plan, &why)).await),
+    match written {
+        Ok(written) => Box::pin(commit(attachment, plan, Some(written), is_past)).await,
+        Err(why) => Err(Box::pin(refuse(attachment, plan, &why)).await),
+    }
+}
+
+/// The image layers that will be shared take no work.
+fn count_parts(attachment: &Attachment, plan: &Plan) -> usize {
+    let config = &attachment.context.config;
+    let is_image = matches!(plan, Plan::Image { .. });
+    let shared_bytes = if is_image { attachment.demand().shared_bytes } else { 0 };
+    let count = plan.input_bytes().saturating_sub(shared_bytes) / config.job_part_bytes;
+    (count as usize).min(config.concurrent_flushes).max(1)
+}
+
+/// What the parts of a job have in common.
+#[derive(Clone, Copy)]
+struct Task {
+    requester: Requester,
+    destination: Destination,
+    expected_bytes: u64,
+}
+
+impl Task {
+    /// Writes and uploads the part that `progress` is of.
+    async fn write<'a>(
+        self,
+        attachment: &'a Attachment,
+        plan: &'a Plan,
+        view: &'a View,
+        progress: &'a JobProgress<'a>,
+        first_turn: FirstTurn<'a>,
+    ) -> Result<WrittenPart, Halt> {
+        let (Task { requester, destination, expected_bytes }, first) = (self, progress.part.first);
+        let audit = Audit::of_part(plan.inputs(), first);
+        let mut job = Job {
+            attachment,
+            requester,
+            plan,
+            view,
+            progress,
+            output: RunWriter::new(attachment, destination, expected_bytes, audit),
+            wanted_bytes: Buffers::wanted_bytes(progress.input_bytes),
+            next_page: first,
+            began: Instant::now(),
+            advanced_at: Instant::now(),
+            refused: Vec::new(),
+            patience: STALL,
+            stalls: 0,
+            first_turn,
         };
-    };
-    Err(Box::pin(job.give_up(failure)).await)
+        job.write().await?;
+        Ok(job.output.into_part())
+    }
+
+    /// Gives each part a task of its own. The first that fails ends the others.
+    async fn write_in_parts(
+        self,
+        attachment: &Arc<Attachment>,
+        plan: &Plan,
+        view: &View,
+        whole: &JobProgress<'_>,
+        count: usize,
+    ) -> Result<Vec<WrittenPart>, Halt> {
+        let parts = parts::divide(plan, count);
+        let (bytes, deltas) = (whole.input_bytes / parts.len() as u64, whole.deltas / parts.len());
+        let write = |part| async move {
+            let (own, plan, view) = (attachment.clone(), plan.clone(), view.clone());
+            let task = attachment.context.background.spawn(async move {
+                let mut progress = JobProgress::new(&own, bytes, deltas);
+                progress.part = part;
+                self.write(&own, &plan, &view, &progress, FirstTurn::default()).await
+            });
+            match AbortOnDropHandle::new(task).await {
+                Ok(written) => written.inspect(|_| whole.cover(bytes)),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and will drop this task too.
+                Err(_) => std::future::pending().await,
+            }
+        };
+        try_join_all(parts.into_iter().map(write)).await
+    }
 }
 
 /// Notes that the output of `plan` has failed its audit. The same job would most likely fail again, so its
@@ -197,25 +272,28 @@ async fn refuse(attachment: &Attachment, plan: &Plan, why: &Unaccounted) -> Erro
     Error::corrupt(format!("a compaction's output was refused, and nothing has changed: {why}"))
 }
 
-impl<'a> Job<'a> {
-    /// Notes what has ended the job, and says what to report.
-    async fn give_up(&mut self, Unreadable { object, error }: Unreadable) -> Error {
-        let Job { attachment, requester, plan, .. } = *self;
-        // No commit will say that there may be orphans.
-        attachment.wake.sweeper.notify_one();
-        let is_refused = error.unreadable().is_none() && requester == Requester::Server;
-        let error = attachment.explain(error).await;
-        let has_it =
-            |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == object);
-        if let Some(stratum) = plan.inputs().find(has_it)
-            && (error.code == ErrorCode::Corrupt
-                || is_refused && refusal::is_damage(attachment, stratum).await)
-        {
-            attachment.damage.note(stratum, attachment.context.jitter());
-        }
-        error
+/// Notes what has ended the job, and says what to report.
+async fn give_up(
+    attachment: &Attachment,
+    plan: &Plan,
+    requester: Requester,
+    Unreadable { object, error }: Unreadable,
+) -> Error {
+    // No commit will say that there may be orphans.
+    attachment.wake.sweeper.notify_one();
+    let is_refused = error.unreadable().is_none() && requester == Requester::Server;
+    let error = attachment.explain(error).await;
+    let has_it = |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == object);
+    if let Some(stratum) = plan.inputs().find(has_it)
+        && (error.code == ErrorCode::Corrupt
+            || is_refused && refusal::is_damage(attachment, stratum).await)
+    {
+        attachment.damage.note(stratum, attachment.context.jitter());
     }
+    error
+}
 
+impl<'a> Job<'a> {
     /// Returns when all the output has been uploaded.
     async fn write(&mut self) -> Result<(), Halt> {
         loop {
@@ -280,7 +358,7 @@ impl<'a> Job<'a> {
                 self.wanted_bytes = FULL_JOB_BYTES;
             }
             let next = match outcome {
-                Ok(()) => None,
+                Ok(()) => turn.part().end,
                 Err(Halt::Paused(next)) => Some(next),
                 Err(_) => return outcome,
             };
@@ -387,7 +465,7 @@ mod tests {
     use super::*;
 
     fn future_bytes<'a, F>(
-        _: fn(&'a Attachment, &'a Plan, Requester, FirstTurn<'a>, BoxFuture<'a, ()>) -> F,
+        _: fn(&'a Arc<Attachment>, &'a Plan, Requester, FirstTurn<'a>, BoxFuture<'a, ()>) -> F,
     ) -> usize {
         size_of::<F>()
     }

@@ -41,7 +41,7 @@ pub async fn write_merged(
     if from == PageNo(0) {
         Box::pin(copy_times(turn, output, deltas, scan.take_times())).await?;
     }
-    while let Some(page) = scan.next_page() {
+    while let Some(page) = scan.next_page().filter(|&page| turn.part().ends_after(page)) {
         if turn.is_outgrown_by(output) {
             return Err(Halt::Outgrown);
         }

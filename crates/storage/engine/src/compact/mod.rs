@@ -5,7 +5,7 @@
 //! unnamed objects behind.
 //!
 //! A long job holds up nobody. Jobs share the server's memory in [turns](turn), and a tenant's own
-//! long job has [others beside it](beside).
+//! long job has [others beside it](beside). A large job runs in [parts].
 
 mod beneath;
 mod beside;
@@ -19,6 +19,7 @@ mod job;
 pub mod load_tails;
 mod merge;
 mod page_history;
+pub mod parts;
 mod plan;
 mod readahead;
 mod refusal;
@@ -96,7 +97,11 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
     answered.await.unwrap_or_else(|_| Err(attachment.moved()))
 }
 
-async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) -> Result<(), Error> {
+async fn take_thorough_steps(
+    attachment: &Arc<Attachment>,
+    horizon: Lsn,
+    tip: Lsn,
+) -> Result<(), Error> {
     let next_step = || {
         let view = attachment.reader.view.load();
         plan_thorough(view.compactable(), horizon, tip, attachment.layer_bytes())
@@ -125,7 +130,7 @@ fn plan_for_horizon(attachment: &Attachment, view: &View, horizon: Lsn) -> Optio
     .filter(|plan| matches!(plan, Plan::Collect(_)) || !view.index.is_unwritten_branch())
 }
 
-async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
+async fn compact_once(attachment: &Arc<Attachment>) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
     let admitted = job::plan_first_turn(attachment, || next_plan(attachment)).await;
     let Some((plan, first_turn)) = admitted else { return Ok(()) };

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::{JobProgress, is_urgent};
+use super::parts::Part;
 use super::requester::Requester;
 use super::scheduler::JobPermit;
 use crate::audit::{TableCopies, Unaccounted};
@@ -141,6 +142,10 @@ impl<'a> Turn<'a> {
 
     pub fn input_bytes(&self) -> u64 {
         self.job.input_bytes
+    }
+
+    pub fn part(&self) -> Part {
+        self.job.part
     }
 
     pub fn is_for_readers(&self) -> bool {

@@ -49,6 +49,8 @@ pub struct Config {
     pub index_memory_bytes: u64,
     /// Memory for compactions.
     pub compaction_memory_bytes: u64,
+    /// A job has a part for each so many bytes that it reads, and at most as many as flushes run at once.
+    pub job_part_bytes: u64,
     /// How many deltas may lie above a tenant's newest image before a job is due for their number
     /// alone. Each tenant draws its own, so that those which flush in step do not come due together.
     pub compaction_depth: RangeInclusive<usize>,
@@ -97,6 +99,7 @@ impl Config {
             // of under 500 MB cannot keep to its memory anyway.
             index_memory_bytes: percent(70).max(350_000_000) - 100_000_000,
             compaction_memory_bytes: percent(6).max(two_jobs_bytes.unwrap_or(0)),
+            job_part_bytes: 2 << 30,
             compaction_depth: 12..=20,
             compaction_delay: Duration::from_secs(5),
             concurrent_attaches: 512,

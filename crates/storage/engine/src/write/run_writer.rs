@@ -16,7 +16,7 @@ use tidewell_types::{Lsn, PageNo, Record, TimeRun};
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::audit::{Audit, Claim, Origin, Tally, Unaccounted, planted};
+use crate::audit::{Audit, AuditedPart, Claim, Origin, Tally, Unaccounted, planted};
 use crate::compact::turn::{Halt, Turn};
 use crate::state::attachment::Attachment;
 
@@ -73,6 +73,18 @@ pub struct Written {
     pub copies: Vec<Provisional>,
     /// The room under the tenant's limit that its cuts have reserved, to be kept until the commit.
     pub cuts: Option<Charge>,
+}
+
+/// The uploaded layers of one [part](crate::compact::parts) of a compaction.
+pub struct WrittenPart {
+    audit: AuditedPart,
+    tiles: Vec<Tile>,
+    begun: Vec<PageNo>,
+    uploaded: Vec<Result<Uploaded, UploadError>>,
+    copies: Vec<Provisional>,
+    cuts: Option<Charge>,
+    times: Option<TimeRange>,
+    dropped_pages: u64,
 }
 
 struct Current {
@@ -357,6 +369,27 @@ impl<'a> RunWriter<'a> {
         self.uploaded.truncate(kept);
         self.copies.truncate(kept);
         self.tiles.retain(|tile| tile.first_page < page);
+    }
+
+    /// Gives up what it has written, after [`RunWriter::upload_all`].
+    pub fn into_part(self) -> WrittenPart {
+        let RunWriter { audit, tiles, begun, uploaded, copies, cuts, times, dropped_pages, .. } =
+            self;
+        let audit = audit.into_part();
+        WrittenPart { audit, tiles, begun, uploaded, copies, cuts, times, dropped_pages }
+    }
+
+    /// Adds the next part of the stratum, in place of writing it.
+    pub fn append(&mut self, part: WrittenPart) {
+        self.audit.append(part.audit, &part.tiles);
+        self.tiles.extend(part.tiles);
+        self.begun.extend(part.begun);
+        self.uploaded.extend(part.uploaded);
+        self.copies.extend(part.copies);
+        if let Some(cuts) = part.cuts {
+            self.cuts.get_or_insert_with(|| cuts.meter().charge(0)).absorb(cuts);
+        }
+        (self.times, self.dropped_pages) = (self.times.or(part.times), part.dropped_pages);
     }
 
     pub async fn finish(mut self, start: Lsn, end: Lsn) -> Result<Written, Unaccounted> {

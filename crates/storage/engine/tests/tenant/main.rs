@@ -24,6 +24,7 @@ mod images;
 mod index_memory;
 mod inline_layers;
 mod job_memory;
+mod job_parts;
 mod large_requests;
 mod late_compaction;
 mod leader;

@@ -251,6 +251,14 @@ fn every_read_agrees_with_tiny_layers() {
 }
 
 #[test]
+fn every_read_agrees_when_jobs_run_in_parts() {
+    let setup = Setup::roomy().without_inline_layers().layers_of(12 << 10);
+    let setup = setup.with(|config| (config.job_part_bytes, config.concurrent_flushes) = (1, 3));
+    every_read_agrees(Setup { faults: faults(), part_bytes: 8 << 10, ..setup.clone() });
+    every_read_agrees(setup.with(|config| config.compaction_memory_bytes = 2));
+}
+
+#[test]
 fn every_read_agrees_without_background_compaction() {
     every_read_agrees(Setup::manual().layers_of(40 << 10));
 }
