@@ -204,6 +204,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             log,
+            ("controller POST /v1/tenants/t/reset", r#"{"parent":"u"}"#),
             ("controller DELETE /v1/tenants/t", ""),
             ("controller GET /v1/deleted-tenants", ""),
             ("controller POST /v1/tenants/t/undelete", "{}"),

@@ -19,9 +19,9 @@ use crate::http::{
     CreationQuery, DeleteQuery, Deleted, DeletedTenant, DutyQuery, ErrorBody, Explanation, Flush,
     JsonChangedPages, LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore,
     MarkBeforeQuery, Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinQuery,
-    PinnedIndex, Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery,
-    ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete, UsageList, UsageQuery,
-    VersionQuery,
+    PinnedIndex, Precondition, RaiseHorizon, Removed, Reset, Restore, Route, RouteAnswer,
+    RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete, UsageList,
+    UsageQuery, VersionQuery,
 };
 use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
@@ -79,6 +79,8 @@ fn tenants(api: &mut Api) {
         .query::<Precondition>().takes::<Restore>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/branch", "branch", "Makes it, as a branch of another")
         .query::<CreationQuery>().takes::<Branch>().answers::<TenantState>();
+    api.add(Post, "/v1/tenants/{tenant}/reset", "reset", "Makes a branch anew from its parent")
+        .query::<VersionQuery>().may_take::<Reset>().answers::<TenantState>();
     api.add(Get, "/v1/branches", "listBranches", "Every branch, with its parent")
         .lists_cluster::<BranchInfo>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")

@@ -1,4 +1,4 @@
-//! Creates, branches, deletes, undeletes and restores tenants.
+//! Creates, branches, resets, deletes, undeletes and restores tenants.
 //!
 //! A call reads the name's version once, and sends its request again after a retryable error. All of
 //! its requests name that version and its cluster, so that none can act on what has become of the name
@@ -10,7 +10,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    Branch, CreateTenant, Deleted, NameVersion, Point, Restore, TenantState, Undelete,
+    Branch, CreateTenant, Deleted, NameVersion, Point, Reset, Restore, TenantState, Undelete,
 };
 use tidewell_types::{Error, ErrorCode, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
@@ -35,6 +35,7 @@ pub struct DeleteOptions {
 enum Verb {
     Create,
     Branch,
+    Reset,
     Delete,
     Undelete,
     Restore,
@@ -45,6 +46,7 @@ impl Verb {
         let (method, suffix) = match self {
             Verb::Create => (Method::PUT, ""),
             Verb::Branch => (Method::POST, "/branch"),
+            Verb::Reset => (Method::POST, "/reset"),
             Verb::Delete => (Method::DELETE, ""),
             Verb::Undelete => (Method::POST, "/undelete"),
             Verb::Restore => (Method::POST, "/restore"),
@@ -109,6 +111,16 @@ impl Client {
             }
             Err(why) => Err(why),
         }
+    }
+
+    /// Makes a branch anew at the end of its parent's log, or of the tenant that `parent` names. It keeps
+    /// its id and its settings, and is a new incarnation. Its former state is kept as after a deletion.
+    pub async fn reset_tenant(
+        &self,
+        name: &TenantName,
+        parent: Option<TenantName>,
+    ) -> Result<TenantState, Error> {
+        self.make_tenant(name, Verb::Reset, &Reset { parent }).await
     }
 
     /// Takes a tenant back to a position or a time, and copies no data. The result is a new
@@ -278,7 +290,7 @@ impl Client {
         let wanted = if_gone.filter(|_| error.code == ErrorCode::NoSuchTenant);
         let inquiry = async {
             // The version is the child's, so it does not show that the parent's refusal will last.
-            if verb == Verb::Branch {
+            if matches!(verb, Verb::Branch | Verb::Reset) {
                 return Ok(Target::Changed);
             }
             let present = present().await?;

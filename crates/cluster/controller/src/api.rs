@@ -60,6 +60,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/tenants/{tenant}/undelete", post(changes::undelete))
         .route("/v1/tenants/{tenant}/restore", post(changes::restore))
         .route("/v1/tenants/{tenant}/branch", post(changes::branch))
+        .route("/v1/tenants/{tenant}/reset", post(changes::reset))
         .route("/v1/branches", get(lists::branches))
         .route("/v1/tenants/{tenant}/{*rest}", any(redirect))
         .merge(console::router(api.lifecycle.clone()))

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use tidewell_protocol::control::{LEND_PATH, LOCATE_PATH, Lend, Locate};
-use tidewell_protocol::http::{Branch, BranchSource, CreationQuery, Point, Route, TenantState};
+use tidewell_protocol::http::{
+    Branch, BranchSource, CreationQuery, Point, Reset, Route, TenantState,
+};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Receipt, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -84,15 +86,41 @@ impl Lifecycle {
         self.ask_until_settled(name, incarnation, deadline, ask).await
     }
 
-    /// Gets a loan for each attachment that the job of a branch orders, until that job has ended.
+    /// The request that resets a tenant to `parent`, or else to its own. The parent is flushed here, so
+    /// that its loan has all the log that it has acknowledged by now.
+    pub(crate) async fn reset_request(
+        &self,
+        name: &TenantName,
+        Reset { parent }: Reset,
+    ) -> Result<Request, Error> {
+        let deadline = Instant::now() + self.timing.operation;
+        let Some(source) = self.state_once_served(name, deadline).await?.source else {
+            return Err(Error::invalid(format!("{name} is not a branch")));
+        };
+        let (may_change_parent, parent) = (parent.is_some(), parent.unwrap_or(source.tenant));
+        if parent == *name {
+            return Err(Error::invalid("a branch needs another name than its parent's"));
+        }
+        match self.locate(&parent, None, Point::Newest, deadline).await {
+            Ok(BranchSource { incarnation, .. }) => {
+                Ok(Request::Reset { parent, incarnation, may_change_parent })
+            }
+            // That code would say that the branch is gone.
+            Err(why) if why.code == ErrorCode::NoSuchTenant => Err(Error::conflict(why.message)),
+            Err(why) => Err(why),
+        }
+    }
+
+    /// Gets a loan for each attachment that the job orders, if it needs one, until that job has ended.
     /// It goes on if the user stops waiting.
     pub(crate) fn arrange_loans(
         self: &Arc<Self>,
-        name: TenantName,
+        name: &TenantName,
         job: JobId,
-        source: BranchSource,
+        request: &Request,
     ) {
-        let lifecycle = self.clone();
+        let Some((parent, incarnation)) = request.lender() else { return };
+        let (lifecycle, name, source) = (self.clone(), name.clone(), (parent.clone(), incarnation));
         tokio::spawn(async move {
             let arrange = async {
                 while !matches!(lifecycle.arrange_loan(&name, job, &source).await, Ok(false)) {
@@ -108,7 +136,7 @@ impl Lifecycle {
         &self,
         name: &TenantName,
         job: JobId,
-        source: &BranchSource,
+        source: &(TenantName, Incarnation),
     ) -> Result<bool, Error> {
         let deadline = || Instant::now() + self.timing.operation;
         let waiting = self.ledger.wait_for(name, deadline(), |placement| {
@@ -126,15 +154,15 @@ impl Lifecycle {
 
     async fn borrow(
         &self,
-        source: &BranchSource,
+        source: &(TenantName, Incarnation),
         child: &TenantName,
         child_generation: Generation,
         deadline: Instant,
     ) -> Result<Receipt, Error> {
-        let BranchSource { tenant, incarnation, .. } = source.clone();
+        let (tenant, incarnation) = source.clone();
         let order = &Lend { tenant, incarnation, child: child.clone(), child_generation };
         let ask = |route| async move { self.servers.ask_owner(&route, LEND_PATH, order).await };
-        self.ask_until_settled(&source.tenant, Some(incarnation), deadline, ask).await
+        self.ask_until_settled(&order.tenant, Some(incarnation), deadline, ask).await
     }
 
     /// Asks the owner of a tenant until it answers or refuses for good, wherever the tenant moves.

@@ -1,7 +1,9 @@
-//! Deletion, undelete and restore, as a user sees them (rules 11 and 16).
+//! Deletion, undelete, restore and reset, as a user sees them (rules 11 and 16).
 //!
 //! An attach drops the log that is not durable, so a request is first checked against a mere read
 //! of the head. Only one that passes becomes a job, which checks it again after its attach.
+
+use std::sync::Arc;
 
 use tidewell_protocol::control::{CheckRestore, Obstacle};
 use tidewell_types::{Error, ErrorCode, TenantName};
@@ -27,7 +29,7 @@ enum Decision {
 impl Lifecycle {
     /// Answers once the change is committed.
     pub(crate) async fn change(
-        &self,
+        self: &Arc<Self>,
         name: &TenantName,
         request: &Request,
         named: Option<&Expected>,
@@ -87,7 +89,7 @@ impl Lifecycle {
 
     /// Begins the job if `reading` and `source` allow it. `None` if the name has to settle first.
     fn decide(
-        &self,
+        self: &Arc<Self>,
         placement: &mut Placement,
         name: &TenantName,
         request: &Request,
@@ -122,7 +124,9 @@ impl Lifecycle {
             Ok(head) => {
                 let present = Expected::Version(head.as_ref().map_or(0, |head| head.version));
                 let expected = named.unwrap_or(&present);
-                let plan = request.plan(name, expected, head.as_ref(), None, self.timing.grace);
+                // Nothing has been lent yet, and any receipt will do for a plan that is not carried out.
+                let loan = head.as_ref().map(|head| head.receipt);
+                let plan = request.plan(name, expected, head.as_ref(), loan, self.timing.grace);
                 let is_denial = plan.as_ref().is_err_and(|it| it.code == ErrorCode::NoSuchTenant);
                 // A creation may have begun and ended since the read.
                 if is_denial && !placement.deny(name) && was_vacant {
@@ -137,6 +141,7 @@ impl Lifecycle {
         }
         source?;
         let job = placement.begin_job(name, request.clone(), present, Instant::now())?;
+        self.arrange_loans(name, job, request);
         Ok(Some(Decision::WaitFor(job)))
     }
 }

@@ -112,10 +112,8 @@ impl Lifecycle {
                     return Ok(Some(Step::NeedsTicket));
                 }
                 let creation = placement.create(name, &request, server, version, Instant::now())?;
-                if let (true, Some(job), Request::Branch { source, .. }) =
-                    (was_vacant, creation, &request)
-                {
-                    self.arrange_loans(name.clone(), job, source.clone());
+                if let (true, Some(job)) = (was_vacant, creation) {
+                    self.arrange_loans(name, job, &request);
                 }
                 Ok(creation
                     .map(Step::WaitFor)

@@ -382,15 +382,17 @@ impl Tenant {
         }
     }
 
-    /// Whether its attach for a branch is confirmed, and the parent has yet to lend (rule B2).
+    /// Whether its attach for a branch or a reset is confirmed, and the parent has yet to lend (rule B2).
     ///
-    /// A name that turns out to have a tenant gets no loan. That tenant goes on with the attach index
+    /// A branch's name that turns out to have a tenant gets no loan. That tenant goes on with the attach index
     /// as its head, so it would look pending and stop the parent's sweeps until its next commit.
     pub(crate) fn awaits_loan(&self) -> bool {
         let TenantState::Fencing { takeover, head, .. } = &self.state else { return false };
-        takeover.loan.is_none()
-            && head.incarnation.is_none()
-            && self.job().is_some_and(|job| matches!(job.request, Request::Branch { .. }))
+        let borrows = |job: &Job| match head.incarnation {
+            None => matches!(job.request, Request::Branch { .. }),
+            Some(_) => matches!(job.request, Request::Reset { .. }),
+        };
+        takeover.loan.is_none() && self.job().is_some_and(borrows)
     }
 
     pub(crate) fn finished_job(&self) -> Option<&FinishedJob> {

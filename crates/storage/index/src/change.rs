@@ -1,4 +1,4 @@
-//! Creates, branches, deletes, undeletes and restores tenants (rule 11).
+//! Creates, branches, resets, deletes, undeletes and restores tenants (rule 11).
 //!
 //! Each is the first commit of a new attachment. So any later attach either finds the change, or
 //! takes its number and thereby cancels it for ever.
@@ -44,6 +44,18 @@ pub enum TenantChange {
         lsn: Lsn,
         /// The request named no position, so the loan's end will do if `lsn` has expired.
         is_at_end: bool,
+    },
+    /// Retires a live tenant as a deletion would, and makes a branch at the end of `loan` in its place.
+    /// The branch keeps the tenant's id and settings.
+    Reset {
+        /// The other tenant.
+        parent: TenantName,
+        /// As for a branch.
+        loan: Receipt,
+        /// Whether `parent` may be another tenant than the one that this was branched from.
+        may_change_parent: bool,
+        /// For how long the present state is kept.
+        grace: Option<Duration>,
     },
     /// Makes an earlier state of a live tenant its new incarnation, and copies nothing.
     Rewind {
@@ -147,9 +159,10 @@ impl TenantChange {
             return Err(Error::conflict(format!("{tenant} has version {version}, not {expected}")));
         }
         match (self, state) {
-            (Self::Delete { grace } | Self::Restore { grace, .. }, IndexState::Live)
-                if grace.is_some() && header.kept_states().count() >= MOST_RETIRED =>
-            {
+            (
+                Self::Delete { grace } | Self::Restore { grace, .. } | Self::Reset { grace, .. },
+                IndexState::Live,
+            ) if grace.is_some() && header.kept_states().count() >= MOST_RETIRED => {
                 Err(Error::conflict(TooManyRetired))
             }
             (Self::Rewind { to: Rewind::To(_), grace: Some(_) }, IndexState::Live)
@@ -158,6 +171,10 @@ impl TenantChange {
                 Err(Error::conflict(TooManyRetired))
             }
             (Self::Rewind { to, .. }, IndexState::Live | IndexState::Tombstone) => to.check(header),
+            (Self::Reset { .. }, IndexState::Live) => Ok(()),
+            (Self::Reset { .. }, IndexState::Tombstone) => {
+                Err(Error::no_such_tenant(format!("there is no tenant {tenant}")))
+            }
             (Self::Restore { index, .. }, _) => check_has_tenant(index.header()),
             (Self::Undelete(wanted), IndexState::Tombstone)
                 if header.undeletable(*wanted).is_none() =>
@@ -222,7 +239,13 @@ impl Attached {
         let (mut header, map) = match change {
             TenantChange::Create(settings) => (self.created(settings), LayerMap::default()),
             TenantChange::Branch { parent, loan, lsn, is_at_end } => {
-                self.branched(&parent, loan, lsn, is_at_end, budget, &mut names_used).await?
+                let lent = self.load_loan(&parent, loan, budget).await?;
+                let lsn = if is_at_end { lent.header().or_end_if_expired(lsn) } else { lsn };
+                self.branched(&lent, lsn, &mut names_used).await?
+            }
+            TenantChange::Reset { parent, loan, may_change_parent, grace } => {
+                let lent = self.load_loan(&parent, loan, budget).await?;
+                self.reset(&lent, may_change_parent, grace, &mut names_used).await?
             }
             TenantChange::Rewind { to, grace } => {
                 self.rewound(to, grace, budget, &mut names_used).await?

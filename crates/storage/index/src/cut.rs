@@ -76,16 +76,13 @@ impl Header {
 }
 
 impl Attached {
-    /// The index of a branch at `lsn` of the index `loan`, which must list it as a borrower (rule B3).
-    pub(crate) async fn branched(
+    /// Reads the index `loan`, which must list this attachment as a borrower (rule B3).
+    pub(crate) async fn load_loan(
         &mut self,
         parent: &TenantName,
         loan: Receipt,
-        lsn: Lsn,
-        is_at_end: bool,
         budget: Option<IndexBudget<'_>>,
-        names_used: &mut u64,
-    ) -> Result<(Header, LayerMap), ChangeError> {
+    ) -> Result<Index, ChangeError> {
         let store = self.store.clone();
         let indexes = Indexes { store: &store, tenant: parent, ..self.indexes() };
         // The parent deletes a superseded index after two minutes, and nothing is wrong with that.
@@ -99,30 +96,62 @@ impl Attached {
         if root.header.state != IndexState::Live || !root.header.borrowers.contains(&borrower) {
             return Err(lapsed().into());
         }
-        let lsn = if is_at_end { root.header.or_end_if_expired(lsn) } else { lsn };
-        root.header.check_covers(lsn)?;
         self.reserve_instead(budget, root.memory_bytes())?;
-        let lent = loop {
+        loop {
             match indexes.load(root.clone()).await {
                 Err(IndexError::Unavailable(_)) => store.pause(u32::MAX).await,
                 Err(IndexError::Corrupt(damage)) => return Err(self.explain(damage).await.into()),
-                loaded => break loaded?,
+                loaded => return Ok(loaded?),
             }
-        };
+        }
+    }
+
+    /// The index of a branch at `lsn` of a [loan](Attached::load_loan).
+    pub(crate) async fn branched(
+        &self,
+        lent: &Index,
+        lsn: Lsn,
+        names_used: &mut u64,
+    ) -> Result<(Header, LayerMap), ChangeError> {
+        lent.header().check_covers(lsn)?;
         let source = Source {
-            namespace: borrower.lender,
+            namespace: lent.namespace().clone(),
             incarnation: lent.incarnation(),
             branch_point: lsn,
             history_from: lent.horizon(),
         };
         let header = Header {
-            namespace: borrower.child,
+            namespace: self.new_namespace(),
             source: Some(source),
             restored_from: None,
             usage: Default::default(),
             ..self.changed(IndexState::Live, lent.header())
         };
-        self.cut(header, &lent, lsn, names_used).await
+        self.cut(header, lent, lsn, names_used).await
+    }
+
+    /// The index of a reset. It has a new namespace, since only a new tenant may gain foreign layers.
+    pub(crate) async fn reset(
+        &self,
+        lent: &Index,
+        may_change_parent: bool,
+        grace: Option<Duration>,
+        names_used: &mut u64,
+    ) -> Result<(Header, LayerMap), ChangeError> {
+        let parent = self.header().source.as_ref().map(|source| &source.namespace);
+        // The branch's tokens would otherwise come to read a stranger that has taken its parent's name.
+        if parent != Some(lent.namespace()) && !may_change_parent {
+            return Err(Error::conflict(format!(
+                "{} has been replaced or reset since {} was branched from it; name the parent to \
+                 reset to whichever tenant has that name",
+                lent.namespace().tenant,
+                self.header().tenant()
+            ))
+            .into());
+        }
+        let (mut header, map) = self.branched(lent, lent.durable().lsn, names_used).await?;
+        self.retire_in(&mut header, RetiredFor::Deletion, grace)?;
+        Ok((header, map))
     }
 
     /// The index of a rewind. It retires the present one, so that another rewind can undo it.

@@ -60,6 +60,8 @@ enum Action {
     Undelete(changes::UndeleteArgs),
     /// Makes a new tenant from another's history, and copies no data
     Branch(branches::BranchArgs),
+    /// Gives a branch its parent's newest state, and keeps its tokens and settings
+    Reset(branches::ResetArgs),
     /// Lists the branches, each below its parent
     Branches,
     /// Lists a tenant's newest commits with their times
@@ -126,6 +128,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::ChangedPages(args) => return changed_pages::run(&client, args, format).await,
         Action::Commits(args) => return branches::commits(&client, args, format).await,
         Action::Branch(args) => branches::branch(&client, args).await?,
+        Action::Reset(args) => branches::reset(&client, args).await?,
         Action::Undelete(args) => changes::undelete(&client, args).await?,
         Action::Restore(args) => changes::restore(&client, args).await?,
         Action::Create { tenant, server, keep, limits } => {

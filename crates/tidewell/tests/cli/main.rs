@@ -1,6 +1,7 @@
 //! The binary, run as a user runs it.
 
 mod append;
+mod branches;
 mod browser;
 mod bucket;
 mod commands;

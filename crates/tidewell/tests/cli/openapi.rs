@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 62] = [
+const TOUR: &[(&str, &str, u16)] = &[
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -62,6 +62,7 @@ const TOUR: [(&str, &str, u16); 62] = [
     ("get /v1/tenants/{tenant}/commits?before=11&limit=5", "", 200),
     ("get /v1/tenants/{tenant}/changed-pages?after=0&through=10", "", 200),
     ("post /v1/tenants/{tenant}/branch", r#"{"parent": "nobody", "lsn": 10}"#, 404),
+    ("post /v1/tenants/{tenant}/reset", r#"{"parent": "bank"}"#, 400),
     ("get /v1/branches", "", 200),
     ("get /v1/leader", "", 200),
     ("get /v1/cluster", "", 200),
@@ -106,7 +107,7 @@ fn assert_fits(document: &Value, pointer: &str, value: &Value) {
 async fn every_operation_takes_and_answers_what_the_document_says() {
     let site = Site::new(2).await;
     let (document, mut toured) = (document(&site).await, BTreeSet::new());
-    for (line, body, status) in TOUR {
+    for &(line, body, status) in TOUR {
         let (method, target) = line.split_once(' ').unwrap();
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let pointer = format!("/paths/{}/{method}", path.replace('/', "~1"));

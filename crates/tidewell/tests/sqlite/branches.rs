@@ -36,6 +36,23 @@ async fn a_branch_and_a_restore_are_writable_at_once_although_the_lock_was_held_
 }
 
 #[tokio::test]
+async fn a_connection_to_a_branch_fails_once_after_a_reset_and_then_has_the_parents_rows() {
+    let rig = Rig::for_sqlite(1).await;
+    let (name, child) = ("shop".parse().unwrap(), "trial".parse().unwrap());
+    let mut shop = rig.open("shop").await;
+    shop.ok("CREATE TABLE orders AS SELECT 'tea' AS item;").await;
+    rig.client.branch_tenant(&name, &child, Point::Newest, None).await.unwrap();
+    let mut trial = rig.open("trial").await;
+    trial.ok("INSERT INTO orders VALUES ('jam');").await;
+    shop.ok("INSERT INTO orders VALUES ('cake');").await;
+    rig.client.reset_tenant(&child, None).await.unwrap();
+    let all = "SELECT group_concat(item) FROM orders;";
+    trial.fails(all, "disk I/O error").await;
+    trial.ok("INSERT INTO orders VALUES ('milk');").await;
+    assert_eq!([trial.ok(all).await, shop.ok(all).await], ["tea,cake,milk", "tea,cake"]);
+}
+
+#[tokio::test]
 async fn a_branch_and_a_restore_from_before_the_first_commit_are_writable() {
     let rig = Rig::for_sqlite(1).await;
     let (name, child) = ("shop".parse().unwrap(), "trial".parse().unwrap());

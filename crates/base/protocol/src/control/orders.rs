@@ -210,6 +210,17 @@ pub enum Change {
         /// The request named no position, so the loan's end will do if `lsn` has expired.
         is_at_end: bool,
     },
+    /// Replaces a live tenant with a branch at the end of the loan, which keeps the tenant's id.
+    Reset {
+        /// The other tenant.
+        parent: TenantName,
+        /// The answer to a [`Lend`] for this attachment.
+        loan: Receipt,
+        /// Whether `parent` may be another tenant than the one that this was branched from.
+        may_change_parent: bool,
+        /// For how long the replaced index is retired.
+        grace_ms: u64,
+    },
     /// Commits a released tombstone (R1).
     Delete {
         /// For how long the replaced index is retired. With `None` nothing is retired, and the

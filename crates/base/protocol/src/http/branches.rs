@@ -60,6 +60,14 @@ pub struct Branch {
     pub server: Option<ServerId>,
 }
 
+/// The optional body of `POST /v1/tenants/T/reset`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Reset {
+    /// Resets to whichever tenant has this name. Absent: the very tenant that T was branched from.
+    pub parent: Option<TenantName>,
+}
+
 /// What a branch was made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BranchSource {

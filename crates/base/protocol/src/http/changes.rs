@@ -49,7 +49,7 @@ pub struct DutyQuery {
     pub ticket: Option<u64>,
 }
 
-/// The query of an undelete and of a change of settings.
+/// The query of an undelete, of a reset and of a change of settings.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct VersionQuery {
     /// The version that the name must have, or the answer is `conflict`. A request without it is

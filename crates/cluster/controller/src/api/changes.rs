@@ -1,4 +1,4 @@
-//! The paths that create, branch, move, delete, undelete and restore a tenant.
+//! The paths that create, branch, reset, move, delete, undelete and restore a tenant.
 //!
 //! A request that names no version may have been delayed past the tenant that its sender meant. It
 //! is redirected to one that names the present version, so it acts only if its sender is still waiting.
@@ -140,6 +140,19 @@ pub(super) async fn undelete(
     let Undelete { index } = parse_body(body, SMALL_BODY_BYTES).await?;
     let Query(VersionQuery { version }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
     change(&api, name, &Request::Undelete { index }, expected(version, None), &uri, &headers).await
+}
+
+pub(super) async fn reset(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let reset = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Query(VersionQuery { version }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    let request = api.lifecycle.reset_request(&name, reset).await?;
+    change(&api, name, &request, expected(version, None), &uri, &headers).await
 }
 
 pub(super) async fn restore(

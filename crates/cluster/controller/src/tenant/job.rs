@@ -25,6 +25,7 @@ pub(crate) struct Job {
 pub(crate) enum Request {
     Create(TenantSettings),
     Branch { source: BranchSource, is_at_end: bool },
+    Reset { parent: TenantName, incarnation: Incarnation, may_change_parent: bool },
     Delete { incarnation: Option<Incarnation>, purge: bool, force: bool },
     Undelete { index: Option<u64> },
     Restore { source: RestoreSource, force: bool },
@@ -105,11 +106,21 @@ impl Request {
         matches!(self, Request::Delete { force: true, .. } | Request::Restore { force: true, .. })
     }
 
+    /// The tenant that must lend its layers (rule B2).
+    pub(crate) fn lender(&self) -> Option<(&TenantName, Incarnation)> {
+        match self {
+            Request::Branch { source, .. } => Some((&source.tenant, source.incarnation)),
+            Request::Reset { parent, incarnation, .. } => Some((parent, *incarnation)),
+            _ => None,
+        }
+    }
+
     /// What the leader is doing, for its log and for users who wait in vain.
     pub(crate) fn activity(&self) -> &'static str {
         match self {
             Request::Create(_) => "creating",
             Request::Branch { .. } => "branching",
+            Request::Reset { .. } => "resetting",
             Request::Delete { .. } => "deleting",
             Request::Undelete { .. } => "undeleting",
             Request::Restore { .. } => "restoring",
@@ -119,7 +130,7 @@ impl Request {
     /// The change that carries the request out, or the reason to refuse it.
     ///
     /// It is asked twice: of a head that was only read, so that a bad request disturbs no owner,
-    /// and then of the attach index, which decides. Only a branch needs a `loan`.
+    /// and then of the attach index, which decides. Only a branch and a reset need a `loan`.
     pub(crate) fn plan(
         &self,
         name: &TenantName,
@@ -137,6 +148,7 @@ impl Request {
         if !matches!(self, Request::Delete { .. }) {
             is_current.clone()?;
         }
+        let loan = |from| loan.ok_or_else(|| Error::unavailable(format!("{from} has not lent")));
         let change = match (self, live) {
             (Request::Create(_) | Request::Branch { .. } | Request::Undelete { .. }, Some(_)) => {
                 return Err(Error::conflict(format!("tenant {name} exists")));
@@ -145,10 +157,10 @@ impl Request {
             (
                 &Request::Branch { source: BranchSource { ref tenant, lsn, .. }, is_at_end },
                 None,
-            ) => {
-                let loan =
-                    loan.ok_or_else(|| Error::unavailable(format!("{tenant} has not lent")))?;
-                Change::Branch { parent: tenant.clone(), loan, lsn, is_at_end }
+            ) => Change::Branch { parent: tenant.clone(), loan: loan(tenant)?, lsn, is_at_end },
+            (&Request::Reset { ref parent, may_change_parent, .. }, Some(_)) => {
+                let loan = loan(parent)?;
+                Change::Reset { parent: parent.clone(), loan, may_change_parent, grace_ms }
             }
             (&Request::Undelete { index }, None) => {
                 let fitting = kept
@@ -182,7 +194,8 @@ impl Request {
             (
                 Request::Restore {
                     source: RestoreSource::Position(_) | RestoreSource::Undo, ..
-                },
+                }
+                | Request::Reset { .. },
                 None,
             ) => {
                 return Err(Error::no_such_tenant(format!("there is no tenant {name}")));

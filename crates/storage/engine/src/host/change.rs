@@ -43,6 +43,10 @@ impl Host {
             &Change::Branch { ref parent, loan, lsn, is_at_end } => {
                 TenantChange::Branch { parent: parent.clone(), loan, lsn, is_at_end }
             }
+            &Change::Reset { ref parent, loan, may_change_parent, grace_ms } => {
+                let grace = (grace_ms > 0).then(|| Duration::from_millis(grace_ms));
+                TenantChange::Reset { parent: parent.clone(), loan, may_change_parent, grace }
+            }
             Change::Restore { source, grace_ms } if let Some(to) = as_rewind(source) => {
                 TenantChange::Rewind { to, grace: Some(Duration::from_millis(*grace_ms)) }
             }

@@ -1,4 +1,4 @@
-//! `tidewell tenant branch`, `branches` and `commits`.
+//! `tidewell tenant branch`, `reset`, `branches` and `commits`.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
@@ -10,6 +10,7 @@ use tidewell_protocol::listing::Listing;
 use tidewell_types::{Lsn, ServerId, TenantName};
 
 use super::lsn_at::parse_time;
+use crate::operator::confirm::Confirm;
 use crate::operator::node;
 use crate::output::{Format, doing, table};
 
@@ -28,6 +29,17 @@ pub struct BranchArgs {
     /// Place it on this server, and pin it there
     #[arg(long, value_parser = node::number)]
     server: Option<ServerId>,
+}
+
+#[derive(clap::Args)]
+pub struct ResetArgs {
+    /// The branch
+    tenant: TenantName,
+    /// Reset it to whichever tenant has this name [default: the one that it was branched from]
+    #[arg(long, value_name = "TENANT")]
+    parent: Option<TenantName>,
+    #[command(flatten)]
+    confirm: Confirm,
 }
 
 #[derive(clap::Args)]
@@ -51,6 +63,14 @@ pub async fn branch(client: &Client, args: BranchArgs) -> Result<TenantState> {
     let BranchArgs { parent, child, lsn, at, server } = args;
     let point = point(lsn, at.as_deref())?;
     Ok(doing("branching", client.branch_tenant(&parent, &child, point, server)).await?)
+}
+
+pub async fn reset(client: &Client, args: ResetArgs) -> Result<TenantState> {
+    let ResetArgs { tenant, parent, confirm } = args;
+    let consequence =
+        format!("This stops the clients of {tenant}, and sets its own history aside.");
+    confirm.ask(&consequence, tenant.as_str())?;
+    Ok(doing("resetting", client.reset_tenant(&tenant, parent)).await?)
 }
 
 pub async fn list(client: &Client, format: Format) -> Result<()> {
