@@ -19,6 +19,10 @@ pub struct TenantSettings {
     /// What it may use. By default it has no limits.
     #[serde(skip_serializing_if = "TenantLimits::is_unlimited")]
     pub limits: TenantLimits,
+    /// When a branch is to be deleted, in milliseconds since 1970. That deletion can be undone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub expires_unix_ms: Option<NonZeroU64>,
 }
 
 /// The limits of one tenant. `None` means no limit.

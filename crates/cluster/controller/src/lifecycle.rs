@@ -50,6 +50,9 @@ impl Lifecycle {
         &CreateTenant { server, settings }: &CreateTenant,
         named: CreationQuery,
     ) -> Result<Created, Error> {
+        if settings.expires_unix_ms.is_some() {
+            return Err(Error::invalid("only a branch can expire"));
+        }
         let deadline = Instant::now() + self.timing.operation;
         let mismatch = |state: &TenantState| {
             let present = serde_json::to_string(&state.settings).unwrap_or_default();

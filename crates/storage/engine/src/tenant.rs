@@ -582,6 +582,16 @@ impl Tenant {
                     "{name} has version {version}, not {expected}"
                 )));
             }
+            let header = committer.index().header();
+            if settings.expires_unix_ms != header.settings.expires_unix_ms {
+                if settings.expires_unix_ms.is_some() && header.source.is_none() {
+                    return Err(Error::invalid("only a branch can expire"));
+                }
+                let now_ms = attachment.context.store.unix_ms();
+                if settings.expires_unix_ms.is_some_and(|at| at.get() <= now_ms) {
+                    return Err(Error::invalid("expires_unix_ms must lie in the future"));
+                }
+            }
             let edit = Edit { settings: Some(settings), ..Edit::default() };
             let before = committer.index().settings().limits;
             attachment.commit_with(&mut committer, edit, || ()).await?;

@@ -316,6 +316,9 @@ impl Attached {
             // A restore takes back no limit, and lets neither history expire sooner than it would have.
             let retention = previous.settings.retention.covering(tenant.settings.retention);
             next.settings = TenantSettings { retention, ..previous.settings };
+        } else {
+            // A tenant that comes back must not be deleted again at once, nor a branch with its parent.
+            next.settings.expires_unix_ms = None;
         }
         next.succession = Succession::after(previous, state, tenant, self.now_ms());
         next.version = previous.version.saturating_add(1);

@@ -3,6 +3,7 @@
 mod branches;
 mod changed_pages;
 mod changes;
+mod expiry;
 mod layers;
 mod limits;
 mod list;
@@ -62,6 +63,8 @@ enum Action {
     Branch(branches::BranchArgs),
     /// Gives a branch its parent's newest state, and keeps its tokens and settings
     Reset(branches::ResetArgs),
+    /// Sets when a branch is deleted by itself
+    Expiry(expiry::Args),
     /// Lists the branches, each below its parent
     Branches,
     /// Lists a tenant's newest commits with their times
@@ -129,6 +132,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::Commits(args) => return branches::commits(&client, args, format).await,
         Action::Branch(args) => branches::branch(&client, args).await?,
         Action::Reset(args) => branches::reset(&client, args).await?,
+        Action::Expiry(args) => expiry::run(&client, args).await?,
         Action::Undelete(args) => changes::undelete(&client, args).await?,
         Action::Restore(args) => changes::restore(&client, args).await?,
         Action::Create { tenant, server, keep, limits } => {

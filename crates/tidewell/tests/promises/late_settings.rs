@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::rig::{Rig, Subject};
 
 const BRIEF: TenantSettings = TenantSettings {
+    expires_unix_ms: None,
     layer_bytes: None,
     retention: Retention::Seconds(2),
     limits: TenantLimits::NONE,

@@ -179,6 +179,22 @@ pub struct HealthReport {
     /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loads: Option<Vec<(TenantName, Load)>>,
+    /// Beside the loads, its tenants whose expiry has come by its own clock.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expired: Vec<Expired>,
+}
+
+/// A tenant that is due for deletion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Expired {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// The version that has this expiry. The deletion names it, so a later change of settings prevails.
+    pub version: u64,
+    /// The expiry, which the leader's clock must have passed too.
+    pub unix_ms: u64,
 }
 
 /// What a server knows of its way to the store.

@@ -1,5 +1,6 @@
 //! Begins what users ask for: changes to a name, and moves.
 
+use tidewell_protocol::control::Expired;
 use tidewell_protocol::http::{Migrate, Route};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
@@ -66,6 +67,23 @@ impl Placement {
         let id = JobId(self.random.u64(..));
         self.apply(name, Event::Requested(Job { id, request, expected }), now);
         Ok(id)
+    }
+
+    /// Begins the deletion of a tenant that its owner reports as expired. If that fails, the owner
+    /// reports it again. An owner without the store could not flush, and would only hold its appends.
+    pub(super) fn delete_expired(&mut self, server: ServerId, expired: &Expired, now: Instant) {
+        let &Expired { ref tenant, generation, version, unix_ms } = expired;
+        let is_owner = |it: &Route| (it.server, it.generation) == (server, generation);
+        if let Some(route) = self.settled_route(tenant).filter(is_owner)
+            && unix_ms <= self.unix_ms()
+            && self.is_ready_for_job(tenant)
+            && self.roster.is_well(server, now)
+        {
+            tracing::info!(%tenant, "the branch has expired");
+            let incarnation = Some(route.incarnation);
+            let request = Request::Delete { incarnation, purge: false, force: false };
+            _ = self.begin_job(tenant, request, Expected::Version(version), now);
+        }
     }
 
     pub(crate) fn is_ready_for_job(&self, name: &TenantName) -> bool {

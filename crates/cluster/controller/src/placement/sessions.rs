@@ -157,6 +157,9 @@ impl Placement {
         for &(ref name, generation) in &heartbeat.checked {
             self.apply(name, Event::Checked(Owner { server, generation }), now);
         }
+        for expired in heartbeat.health.iter().flat_map(|it| &it.expired) {
+            self.delete_expired(server, expired, now);
+        }
         let standbys = heartbeat.health.as_ref().and_then(|it| it.loads.as_deref()).map(|loads| {
             self.reweigh(server, loads);
             self.choose_standbys(server, now);

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_engine::{Host, Tenant, Traffic};
-use tidewell_protocol::control::{HEALTH_PERIOD, HealthReport, LOAD_PERIOD, Load, StoreReach};
+use tidewell_protocol::control::{
+    Expired, HEALTH_PERIOD, HealthReport, LOAD_PERIOD, Load, StoreReach,
+};
 use tidewell_store::{Store, Trial};
 use tidewell_types::{RequestClass, ServerId, TenantName};
 use tokio::sync::watch;
@@ -54,15 +56,32 @@ async fn keep_reporting(server: Arc<Server>, reports: watch::Sender<HealthReport
     let mut meter = LoadMeter::start();
     loop {
         sleep(HEALTH_PERIOD).await;
+        let loads = meter.report(&server.host);
         reports.send_replace(HealthReport {
             status: server.status(),
             store: server.store_watch.reach(),
             requests: server.store.take_request_progress(),
             has_clients: server.visits.take(),
             has_expired_certificate: server.admission.keys.has_expired_certificate(),
-            loads: meter.report(&server.host),
+            expired: loads.as_ref().map(|_| expired_tenants(&server)).unwrap_or_default(),
+            loads,
         });
     }
+}
+
+fn expired_tenants(server: &Server) -> Vec<Expired> {
+    let now_ms = server.store.unix_ms();
+    let if_expired = |tenant: Tenant| {
+        let index = tenant.index();
+        let unix_ms = index.settings().expires_unix_ms?.get();
+        index.header().is_due_for_deletion(now_ms).then(|| Expired {
+            tenant: tenant.namespace().tenant.clone(),
+            generation: tenant.generation(),
+            version: index.version(),
+            unix_ms,
+        })
+    };
+    server.host.tenants().into_iter().filter_map(if_expired).collect()
 }
 
 /// Tries the store out while there is a doubt about it, here or elsewhere, and is idle otherwise.

@@ -42,6 +42,7 @@ const HAS_ID: u64 = 256;
 const HAS_GAPS: u64 = 512;
 const HAS_SUCCESSOR: u64 = 1024;
 const HAS_NAMED: u64 = 2048;
+const HAS_EXPIRY: u64 = 4096;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -156,6 +157,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (HAS_GAPS, !gaps.is_empty()),
         (HAS_SUCCESSOR, header.successor.is_some()),
         (HAS_NAMED, named_unix_ms != 0),
+        (HAS_EXPIRY, header.settings.expires_unix_ms.is_some()),
     ];
     put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -206,11 +208,12 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
     if named_unix_ms != 0 {
         put_varint(out, named_unix_ms);
     }
+    header.settings.expires_unix_ms.inspect(|unix_ms| put_varint(out, unix_ms.get()));
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.varint()?;
-    if flags >= 2 * HAS_NAMED {
+    if flags >= 2 * HAS_EXPIRY {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
@@ -278,6 +281,10 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         (flags & HAS_SUCCESSOR != 0).then(|| fields.u32().map(ServerId)).transpose()?;
     if flags & HAS_NAMED != 0 {
         header.succession.named_unix_ms = fields.varint()?;
+    }
+    if flags & HAS_EXPIRY != 0 {
+        let unix_ms = NonZeroU64::new(fields.varint()?).ok_or(Malformed("its expiry is 0"))?;
+        header.settings.expires_unix_ms = Some(unix_ms);
     }
     Ok(header)
 }
@@ -361,7 +368,7 @@ fn put_settings(out: &mut Vec<u8>, settings: TenantSettings) {
     }
 }
 
-/// Settings other than limits are stored in the same way in every version.
+/// Settings other than limits and the expiry are stored in the same way in every version.
 pub(crate) fn settings(fields: &mut Cursor<'_>) -> Result<TenantSettings, Malformed> {
     let layer_bytes = match fields.varint()? {
         0 => None,
@@ -375,7 +382,7 @@ pub(crate) fn settings(fields: &mut Cursor<'_>) -> Result<TenantSettings, Malfor
         2 => Retention::Positions { positions: fields.varint()?, min_seconds: fields.varint()? },
         _ => return Err(Malformed::LATER_FORMAT),
     };
-    Ok(TenantSettings { layer_bytes, retention, limits: TenantLimits::default() })
+    Ok(TenantSettings { layer_bytes, retention, ..TenantSettings::default() })
 }
 
 fn put_marks(out: &mut Vec<u8>, marks: &[Mark]) {

@@ -274,6 +274,12 @@ impl Header {
         self.retired.iter().filter(|it| it.reason != RetiredFor::Backup)
     }
 
+    /// Whether the tenant's expiry has come, and a deletion would not be refused.
+    pub fn is_due_for_deletion(&self, now_unix_ms: u64) -> bool {
+        self.settings.expires_unix_ms.is_some_and(|at| at.get() <= now_unix_ms)
+            && self.kept_states().count() < MOST_RETIRED
+    }
+
     /// Whether another pin fits in the list, if need be in place of the oldest.
     pub fn has_room_for_pin(&self) -> bool {
         self.retired.len() < MOST_RETIRED || self.kept_states().count() + MOST_PINS <= MOST_RETIRED

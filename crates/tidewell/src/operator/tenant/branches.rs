@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewell_client::Client;
 use tidewell_protocol::http::{BranchInfo, Point, TenantState};
 use tidewell_protocol::listing::Listing;
 use tidewell_types::{Lsn, ServerId, TenantName};
 
+use super::expiry::{self, Expiry};
 use super::lsn_at::parse_time;
 use crate::operator::confirm::Confirm;
 use crate::operator::node;
@@ -29,6 +30,9 @@ pub struct BranchArgs {
     /// Place it on this server, and pin it there
     #[arg(long, value_parser = node::number)]
     server: Option<ServerId>,
+    /// Delete it after this long, such as 2h, or at a time such as 2030-01-31T12:00:00Z
+    #[arg(long, value_name = "WHEN", value_parser = expiry::parse)]
+    expires: Option<Expiry>,
 }
 
 #[derive(clap::Args)]
@@ -60,9 +64,13 @@ pub fn point(lsn: Option<Lsn>, at: Option<&str>) -> Result<Point> {
 }
 
 pub async fn branch(client: &Client, args: BranchArgs) -> Result<TenantState> {
-    let BranchArgs { parent, child, lsn, at, server } = args;
+    let BranchArgs { parent, child, lsn, at, server, expires } = args;
     let point = point(lsn, at.as_deref())?;
-    Ok(doing("branching", client.branch_tenant(&parent, &child, point, server)).await?)
+    let state = doing("branching", client.branch_tenant(&parent, &child, point, server)).await?;
+    let Some(expires) = expires else { return Ok(state) };
+    let unset =
+        || format!("{child} was branched, but may not expire; run `tidewell tenant expiry`");
+    expiry::set(&client.tenant(&child), expires).await.with_context(unset)
 }
 
 pub async fn reset(client: &Client, args: ResetArgs) -> Result<TenantState> {

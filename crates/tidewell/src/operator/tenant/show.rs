@@ -3,10 +3,10 @@
 use tidewell_protocol::http::TenantState;
 
 use super::{limits, retention};
-use crate::output::{fields, size};
+use crate::output::{fields, size, utc_time};
 
 pub fn describe(state: &TenantState) -> String {
-    let own = fields([
+    let mut own = fields([
         ("tenant", format!("{} (incarnation {})", state.tenant, state.incarnation)),
         ("id", state.tenant_id.map_or("none".into(), |id| id.to_string())),
         ("server", format!("{} (generation {})", state.server, state.generation)),
@@ -18,8 +18,11 @@ pub fn describe(state: &TenantState) -> String {
         ("limits", limits::describe(state.settings.limits)),
         ("layers", format!("{} ({})", state.layers, size(state.layer_bytes))),
     ]);
-    match &state.source {
-        Some(source) => format!("{own}\nbranched from {} at {}", source.tenant, source.lsn),
-        None => own,
+    if let Some(source) = &state.source {
+        own += &format!("\nbranched from {} at {}", source.tenant, source.lsn);
     }
+    if let Some(unix_ms) = state.settings.expires_unix_ms {
+        own += &format!("\nexpires at {}", utc_time(unix_ms.get()));
+    }
+    own
 }
