@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 
 use crate::{Generation, Nonce, RevocationId, TenantName};
 
+/// The most retired indexes that a name can have at one time. Each takes about 25 bytes of every index.
+pub const MOST_RETIRED: usize = 1000;
+
 /// The record that an index was confirmed (rule 13). Every later head of the name must descend
 /// from that index, so a head that does not shows that the bucket was rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

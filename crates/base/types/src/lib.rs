@@ -29,7 +29,7 @@ pub use ids::{
     ClusterId, Digest, Generation, Incarnation, Lsn, Mark, Nonce, PageNo, RevocationId, ServerId,
     TenantId, TenantName,
 };
-pub use index::{IndexState, Receipt, Revocation};
+pub use index::{IndexState, MOST_RETIRED, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
 pub use log::{
     Bookmark, DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log,

@@ -116,3 +116,18 @@ async fn only_a_branch_expires_and_only_in_the_future() {
         assert_eq!(request.send().await.unwrap().status(), 400);
     }
 }
+
+#[tokio::test]
+async fn a_name_is_deleted_seventy_times_and_its_first_tenant_can_still_be_undeleted() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create shop").await;
+    for _ in 0..70 {
+        shell.text("append shop --page 1 --add 1").await;
+        shell.text("tenant branch shop preview").await;
+        shell.text("tenant delete preview").await;
+    }
+    let kept = &shell.json("tenant list --deleted").await[0]["retired"];
+    assert_eq!(kept.as_array().unwrap().len(), 70);
+    shell.text(&format!("tenant undelete preview --index {}", kept[0]["index"])).await;
+    assert_eq!(count(shell, "preview").await, 1);
+}

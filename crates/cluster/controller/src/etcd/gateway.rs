@@ -16,7 +16,9 @@ use tidewell_protocol::peers::{Peers, without_password};
 use crate::storage::StorageError;
 
 /// The most that etcd lets one transaction do, by default.
-pub(super) const WRITES_IN_A_TRANSACTION: usize = 128;
+const WRITES_IN_A_TRANSACTION: usize = 128;
+/// etcd takes 1.5 MB in a request. A revocation has up to 350 KB, and a tombstone's record 80 KB.
+const BYTES_IN_A_TRANSACTION: usize = 1 << 20;
 const KEYS_IN_A_PAGE: usize = 5000;
 /// For what an election waits on: a member that is frozen must be given up well within a lease.
 pub(super) const QUICK_LIMIT: Duration = Duration::from_secs(1);
@@ -45,6 +47,18 @@ impl Write {
 
     pub(super) fn delete(key: impl AsRef<[u8]>) -> Write {
         Write(json!({"request_delete_range": {"key": bytes(key)}}))
+    }
+
+    /// Divides `writes` into runs that each fit in one transaction.
+    pub(super) fn batches(mut writes: &[Write]) -> impl Iterator<Item = &[Write]> {
+        std::iter::from_fn(move || {
+            let mut bytes = 0;
+            let fitting = writes.iter().take(WRITES_IN_A_TRANSACTION).take_while(|write| {
+                bytes += write.0["request_put"]["value"].as_str().map_or(0, str::len);
+                bytes <= BYTES_IN_A_TRANSACTION
+            });
+            writes.split_off(..fitting.count().max(1))
+        })
     }
 }
 

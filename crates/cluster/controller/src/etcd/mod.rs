@@ -30,7 +30,7 @@ use tidewell_types::{Revocation, RevocationId};
 
 use self::election::Election;
 pub use self::election::LONGEST_LEADER_LEASE;
-use self::gateway::{Entry, Gateway, WRITES_IN_A_TRANSACTION, Write};
+use self::gateway::{Entry, Gateway, Write};
 use self::offers::{EtcdOffers, OFFER};
 use crate::encoding::{decode, encode, has_checksum};
 use crate::records::Records;
@@ -38,8 +38,6 @@ use crate::storage::{RevocationReader, Standing, Storage, StorageError};
 use crate::succession::OfferBoard;
 
 const TRANSACTIONS_AT_ONCE: usize = 8;
-/// A revocation has up to 350 KB, and etcd takes 1.5 MB in a request.
-const REVOCATIONS_IN_A_TRANSACTION: usize = 1;
 const REVOKED: &str = "revoked/";
 
 /// The storage of controllers on several machines.
@@ -110,7 +108,6 @@ impl Etcd {
     async fn load_all<K: FromStr, R: Serialize + DeserializeOwned>(
         &self,
         folder: &str,
-        per_transaction: usize,
     ) -> Result<Vec<(K, Option<R>)>, StorageError> {
         let folder = self.key(folder);
         let (mut records, mut repairs) = (Vec::new(), Vec::new());
@@ -128,7 +125,7 @@ impl Etcd {
             records.push((id, record));
         }
         if !repairs.is_empty() {
-            self.save_all(repairs, per_transaction).await?;
+            self.save_all(repairs).await?;
         }
         Ok(records)
     }
@@ -138,15 +135,11 @@ impl Etcd {
         Write::put(self.key(folder) + &name, encode(&name, record))
     }
 
-    async fn save_all(
-        &self,
-        writes: Vec<Write>,
-        per_transaction: usize,
-    ) -> Result<(), StorageError> {
+    async fn save_all(&self, writes: Vec<Write>) -> Result<(), StorageError> {
         let deposed = || StorageError::Interrupted("this controller no longer leads".into());
         let guard = [self.election.guard().ok_or_else(deposed)?];
         // A leader answers little while a save hangs, so that must end its term as a freeze would.
-        let batches = writes.chunks(per_transaction).map(|writes| async {
+        let batches = Write::batches(&writes).map(|writes| async {
             let is_held = self.gateway.transact(&guard, writes, self.election.lease_time).await?;
             is_held.then_some(()).ok_or_else(deposed)
         });
@@ -184,9 +177,9 @@ impl Storage for Etcd {
 
     async fn load(&mut self) -> Result<Records, StorageError> {
         let (tenants, servers, revocations) = tokio::try_join!(
-            self.load_all("tenants/", WRITES_IN_A_TRANSACTION),
-            self.load_all("servers/", WRITES_IN_A_TRANSACTION),
-            self.load_all::<RevocationId, Revocation>(REVOKED, REVOCATIONS_IN_A_TRANSACTION),
+            self.load_all("tenants/"),
+            self.load_all("servers/"),
+            self.load_all::<RevocationId, Revocation>(REVOKED),
         )?;
         // The leader removes the revocations that it loads, and needs only their ids for that.
         let or_empty = |(id, it): (_, Option<_>)| it.unwrap_or(Revocation { id, names: [].into() });
@@ -200,16 +193,16 @@ impl Storage for Etcd {
 
     async fn save(&mut self, records: Records) -> Result<(), StorageError> {
         let tenants = records.tenants.iter().map(|(name, it)| self.write("tenants/", name, it));
-        self.save_all(tenants.collect(), WRITES_IN_A_TRANSACTION).await?;
+        self.save_all(tenants.collect()).await?;
         let servers = records.servers.iter().map(|(id, it)| self.write("servers/", id, it));
-        self.save_all(servers.collect(), WRITES_IN_A_TRANSACTION).await?;
+        self.save_all(servers.collect()).await?;
         let added = records.revocations.iter().map(|it| self.write(REVOKED, it.id, it));
-        self.save_all(added.collect(), REVOCATIONS_IN_A_TRANSACTION).await?;
+        self.save_all(added.collect()).await?;
         let removed = records
             .removed_revocations
             .iter()
             .map(|id| Write::delete(self.key(&format!("{REVOKED}{id}"))));
-        self.save_all(removed.collect(), WRITES_IN_A_TRANSACTION).await
+        self.save_all(removed.collect()).await
     }
 
     fn offer_board(&self) -> Option<Arc<dyn OfferBoard>> {

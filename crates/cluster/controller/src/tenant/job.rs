@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use tidewell_protocol::control::{Change, Head, Purpose, RestoreSource, RetiredIndex};
 use tidewell_protocol::http::BranchSource;
-use tidewell_types::{Error, Incarnation, Lsn, Receipt, TenantName, TenantSettings};
-
-/// The most retired indexes that an index lists. Knowing it here spares a needless stop of the owner.
-const MOST_RETIRED_INDEXES: usize = 64;
+use tidewell_types::{Error, Incarnation, Lsn, MOST_RETIRED, Receipt, TenantName, TenantSettings};
 
 /// Tells the jobs of one term apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -208,9 +205,9 @@ impl Request {
         let retires = live.is_some() && change != Change::Delete { grace_ms: None };
         // An undo takes one state out of the list for the one that it puts in.
         let is_undo = matches!(self, Request::Restore { source: RestoreSource::Undo, .. });
-        if retires && !is_undo && kept.len() >= MOST_RETIRED_INDEXES {
+        if retires && !is_undo && kept.len() >= MOST_RETIRED {
             return Err(Error::conflict(format!(
-                "{name} already keeps {MOST_RETIRED_INDEXES} earlier states; \
+                "{name} already keeps {MOST_RETIRED} earlier states; \
                  wait until one expires, or delete it with purge"
             )));
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Serialize, Serializer};
 use tidewell_layer::Namespace;
+pub use tidewell_types::MOST_RETIRED;
 use tidewell_types::{
     Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, ServerId, TenantName,
     TenantSettings, UsageCounts,
@@ -22,8 +23,6 @@ pub(crate) const RECENT_MARKS: usize = 32;
 pub(crate) const MOST_ANCESTORS: usize = 32;
 /// The most borrowers that an index lists.
 pub const MOST_BORROWERS: usize = 1000;
-/// The most retired indexes that a name can have at one time.
-pub const MOST_RETIRED: usize = 64;
 /// Backups that were killed leave their pins. Those must not fill the list of retired indexes.
 const MOST_PINS: usize = 8;
 

@@ -1,5 +1,7 @@
 //! Deletion, undelete and purge (rules 11 and 16, R1, R3, R4 and A9).
 
+use tidewell_types::MOST_RETIRED;
+
 use super::*;
 
 const PURGE: Request = Request::Delete { incarnation: None, purge: true, force: false };
@@ -132,14 +134,15 @@ fn a_purge_that_names_an_incarnation_ends_the_grace_of_no_other() {
 #[test]
 fn a_full_list_of_retired_indexes_refuses_all_but_a_purge() {
     let mut world = World::with_a(1);
-    for _ in 0..64 {
+    for _ in 0..MOST_RETIRED {
         world.request(DELETE);
         world.converge(&a());
         world.create(&a(), None);
         world.converge(&a());
     }
-    assert_eq!(world.plan(DELETE, 129), Err(ErrorCode::Conflict));
-    assert!(world.plan(PURGE, 129).is_ok());
+    let version = 2 * MOST_RETIRED as u64 + 1;
+    assert_eq!(world.plan(DELETE, version), Err(ErrorCode::Conflict));
+    assert!(world.plan(PURGE, version).is_ok());
 }
 
 #[test]
