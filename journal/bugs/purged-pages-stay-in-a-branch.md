@@ -14,8 +14,15 @@ A sweep spares a borrowed layer whole. The branch's owner would have to rewrite 
 
 ## The fix
 
-None has been tried yet.
+The branch's owner merges that one sorted run with nothing else, which leaves out all that lies above the branch point. The parent's
+next purge then finds the layer unused. Only the last of these was built.
 
-## The test
+| When to rewrite | Verdict |
+|---|---|
+| As soon as the branch is made | A merged run can have gigabytes, and most branches are gone long before their parent. |
+| When the parent's purge asks for it | The leader would have to carry that order to every descendant's owner, and repeat it after a failover. |
+| **When the branch finds its lender gone** | It reads the lender's head every 30 to 60 minutes. A branch at the end of its parent's WAL has no such run, and never looks. |
 
-`purged_pages_stay_for_a_branch.py`, among the known issues.
+## The tests
+
+`a_branch_lets_go_of_its_parents_later_entries_once_the_parent_is_purged` in the engine, and `purged_pages_stay_for_a_branch.py`.

@@ -91,6 +91,9 @@ impl Tenant {
         drop(attachment.spawn(retention::expire_while_idle));
         drop(attachment.spawn(expiry::expire_retired_indexes));
         drop(attachment.spawn(sweep::sweep_now_and_then));
+        if compact::overhang::strata(&attachment.reader.view.load().index).next().is_some() {
+            drop(attachment.spawn(compact::overhang::rewrite_when_lender_is_gone));
+        }
         Tenant(attachment)
     }
 

@@ -248,6 +248,11 @@ impl Index {
         restored_from.map(|from| from.lsn).or(branch_point).unwrap_or_default()
     }
 
+    /// Where branches and restores have cut its log below the end, in rising order.
+    pub fn branch_points(&self) -> &[Lsn] {
+        &self.header().timeline.branch_points
+    }
+
     /// Whether it is a branch that has saved no log of its own.
     pub fn is_unwritten_branch(&self) -> bool {
         self.header().source.as_ref().is_some_and(|it| it.branch_point == self.durable().lsn)

@@ -18,6 +18,7 @@ pub mod inline_run;
 mod job;
 pub mod load_tails;
 mod merge;
+pub mod overhang;
 mod page_history;
 pub mod parts;
 mod plan;
@@ -105,6 +106,7 @@ async fn take_thorough_steps(
     let next_step = || {
         let view = attachment.reader.view.load();
         plan_thorough(view.compactable(), horizon, tip, attachment.layer_bytes())
+            .or_else(|| overhang::plan(&view.index, None))
     };
     while let Some(plan) = next_step() {
         job::run(attachment, &plan, Requester::Operator, FirstTurn::default(), pending().boxed())

@@ -19,7 +19,7 @@ const AFTER_ATTACH: Duration = Duration::from_secs(15 * 60);
 const AFTER_FAILURE: Duration = AFTER_ATTACH;
 const AFTER_WRITING: Duration = Duration::from_secs(12 * 60 * 60);
 /// A commit leaves to the sweep whatever a retired index or a branch might name, which can be much.
-const WHILE_SHARED: Duration = Duration::from_secs(30 * 60);
+pub const WHILE_SHARED: Duration = Duration::from_secs(30 * 60);
 
 /// A standing job.
 pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -113,6 +113,6 @@ fn has_retired_indexes(attachment: &Attachment) -> bool {
 }
 
 /// Stretches a wait by up to its own length, to spread the tenants out.
-fn stretched(attachment: &Attachment, wait: Duration) -> Duration {
+pub fn stretched(attachment: &Attachment, wait: Duration) -> Duration {
     wait.mul_f64(1.0 + attachment.context.jitter())
 }

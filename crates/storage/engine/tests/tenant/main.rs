@@ -36,6 +36,7 @@ mod memory;
 mod model;
 mod name_key;
 mod orders;
+mod overhang;
 mod overload;
 mod packed;
 mod parts;

@@ -42,7 +42,7 @@ pub(crate) struct Timeline {
     has_old_stamps: bool,
     /// Where branches and restores have cut the log, in rising order. A time list that is cut ends
     /// at that position as if an entry were there. The newest [`MOST_STAMPS`] are kept.
-    branch_points: Vec<Lsn>,
+    pub(crate) branch_points: Vec<Lsn>,
 }
 
 impl Timeline {
