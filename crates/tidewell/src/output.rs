@@ -62,6 +62,11 @@ pub fn utc_time(unix_ms: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
 }
 
+/// What the API calls a variant that has no fields.
+pub fn json_name(variant: &impl Serialize) -> String {
+    serde_json::to_string(variant).unwrap_or_default().replace('"', "")
+}
+
 pub fn page_range(first: PageNo, last: PageNo) -> String {
     if last.0 == u64::MAX { format!("{first}-end") } else { format!("{first}-{last}") }
 }

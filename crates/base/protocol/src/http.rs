@@ -3,6 +3,7 @@
 mod branches;
 mod capacity;
 mod changes;
+mod moves;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -20,8 +21,14 @@ use utoipa::{IntoParams, ToSchema};
 pub use self::branches::*;
 pub use self::capacity::*;
 pub use self::changes::*;
+pub use self::moves::*;
 pub use self::usage::*;
 pub use crate::changed_pages::JsonChangedPages;
+
+/// A path with one of this API's queries.
+pub fn with_query(path: &str, query: &impl Serialize) -> String {
+    format!("{path}?{}", serde_urlencoded::to_string(query).expect("a query has only plain fields"))
+}
 
 /// How long a read waits for its position unless the request says otherwise.
 pub const DEFAULT_WAIT_MS: u32 = 5000;

@@ -18,10 +18,10 @@ use crate::http::{
     AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
     CreationQuery, DeleteQuery, Deleted, DeletedTenant, DutyQuery, ErrorBody, Explanation, Flush,
     JsonChangedPages, LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore,
-    MarkBeforeQuery, Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinQuery,
-    PinnedIndex, Precondition, RaiseHorizon, Removed, Reset, Restore, Route, RouteAnswer,
-    RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete, UsageList,
-    UsageQuery, VersionQuery,
+    MarkBeforeQuery, Migrate, MigrateQuery, Moves, MovesQuery, NameVersion, NameVersionQuery,
+    PageQuery, PinQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Reset, Restore, Route,
+    RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete,
+    UsageList, UsageQuery, VersionQuery,
 };
 use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
@@ -143,6 +143,8 @@ fn cluster(api: &mut Api) {
     api.add(Get, "/v1/cluster", "cluster", "The load, and whether a loss could be absorbed")
         .answers::<ClusterInfo>();
     api.add(Get, "/v1/servers", "listServers", "Every server").lists::<ServerInfo>();
+    api.add(Get, "/v1/moves", "listMoves", "Recent moves and failovers, with their reasons")
+        .query::<MovesQuery>().answers::<Moves>();
     api.add(Post, "/v1/servers/{server}/drain", "drain", "Moves all of a server's tenants away")
         .query::<DutyQuery>().answers::<ServerInfo>();
     api.add(Post, "/v1/servers/{server}/fill", "fill", "Ends a drain, and gives it its share")

@@ -55,6 +55,8 @@ pub struct TenantLoad {
     pub reads_per_second: u32,
     /// Log taken each second, in KB.
     pub ingest_kb_per_second: u32,
+    /// Its commits in a minute, at the present rate. Those of compactions count too.
+    pub commits_per_minute: u32,
     /// The size of its layers, in MB.
     pub stored_mb: u32,
 }

@@ -4,8 +4,11 @@
 //! at its deadline. Its `partial_` form returns what is known.
 
 use reqwest::Method;
-use tidewell_protocol::http::{BranchInfo, DeletedTenant, Route, UsageList};
+use tidewell_protocol::http::{
+    BranchInfo, DeletedTenant, Moves, MovesQuery, Route, UsageList, with_query,
+};
 use tidewell_protocol::listing::Listing;
+use tidewell_protocol::survey::{Survey, SurveyQuery};
 use tidewell_types::Error;
 
 use crate::client::Client;
@@ -40,6 +43,16 @@ impl Client {
     /// As much of [`Client::branches`] as is known.
     pub async fn partial_branches(&self) -> Result<Listing<BranchInfo>, Error> {
         self.ask_controller(Call::new(Method::GET, "/v1/branches?partial=true")).await
+    }
+
+    /// The latest moves and failovers, with their reasons.
+    pub async fn moves(&self, query: &MovesQuery) -> Result<Moves, Error> {
+        self.ask_controller(Call::new(Method::GET, with_query("/v1/moves", query))).await
+    }
+
+    /// Some of the tenants, with their load of a few seconds ago.
+    pub async fn survey(&self, query: &SurveyQuery) -> Result<Survey, Error> {
+        self.ask_controller(Call::new(Method::GET, with_query("/v1/survey", query))).await
     }
 
     /// What every tenant has used, and the names of those whose owners did not answer.

@@ -2,7 +2,7 @@
 
 import { token, watch } from "./ask.js";
 import { watchBranches } from "./branches.js";
-import { showEvents } from "./events.js";
+import { showEvents, watchMoves } from "./events.js";
 import { showHeadroom, showServers } from "./servers.js";
 import { byId, make, show } from "./show.js";
 import { watchTenant } from "./tenant.js";
@@ -24,7 +24,7 @@ function onServers(servers) {
   showServers(servers);
   showEvents(servers);
   offerServers(servers);
-  if (isFirst) [askCluster, askTenants, askTenant, askBranches].forEach((ask) => ask());
+  if (isFirst) [askCluster, askTenants, askTenant, askBranches, askMoves].forEach((ask) => ask());
 }
 
 function onError(error) {
@@ -44,6 +44,7 @@ const askServers = watch(() => (awaitsToken() ? null : "/v1/servers"), onServers
 const askCluster = watch(() => (main.hidden ? null : "/v1/cluster"), showHeadroom, () => show(byId("headroom")));
 const askTenants = watchTenants(() => !main.hidden);
 const askTenant = watchTenant(() => !main.hidden);
+const askMoves = watchMoves(() => !main.hidden);
 const askBranches = watchBranches(() => !main.hidden);
 
 byId("login").addEventListener("submit", (event) => {

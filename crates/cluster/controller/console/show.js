@@ -83,6 +83,12 @@ export function duration(seconds) {
   return `${Math.floor(seconds / length)} ${unit}`;
 }
 
+/** The time of day, with the date as its title. */
+export function clockTime(unix_ms) {
+  const date = new Date(unix_ms);
+  return make("time", { title: date.toLocaleString("en-GB") }, date.toLocaleTimeString("en-GB"));
+}
+
 /** A bar of `parts`, each a class and an amount, out of `total`. */
 export function bar(parts, total) {
   const part = ([kind, amount]) => make(`i.${kind}`, { style: `width: ${percent(amount, total)}` });

@@ -74,7 +74,8 @@ function nothing(isPartial) {
   );
 }
 
-function row({ tenant, server, attached, reads_per_second, ingest_kb_per_second, stored_mb }, at) {
+function row(load, at) {
+  const { tenant, server, attached, reads_per_second, ingest_kb_per_second, commits_per_minute, stored_mb } = load;
   const figure = (amount, text) => (amount > 0 ? make("span", text) : make("span.dim", "–"));
   return make(
     "a.tenant-row",
@@ -91,6 +92,7 @@ function row({ tenant, server, attached, reads_per_second, ingest_kb_per_second,
       : make("span.warn", { title: "Still attaching" }, `→ ${server}`),
     figure(reads_per_second, whole(reads_per_second)),
     figure(ingest_kb_per_second, size(1e3 * ingest_kb_per_second)),
+    figure(commits_per_minute, +(commits_per_minute / 60).toFixed(1)),
     figure(stored_mb, size(1e6 * stored_mb)),
   );
 }

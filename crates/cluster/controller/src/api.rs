@@ -10,6 +10,7 @@ mod state;
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::extract::Query;
 use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
@@ -21,7 +22,7 @@ use tidewell_auth::Grant;
 use tidewell_protocol::control::{
     Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register, STARTING_PATH,
 };
-use tidewell_protocol::http::{ClusterInfo, Leader, ServerInfo};
+use tidewell_protocol::http::{ClusterInfo, Leader, Moves, ServerInfo};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::Error;
 use tokio::time::Instant;
@@ -49,6 +50,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/servers/{server}", axum::routing::delete(duties::remove))
         .route("/v1/servers/{server}/drain", post(duties::drain))
         .route("/v1/servers/{server}/fill", post(duties::fill))
+        .route("/v1/moves", get(moves))
         .route("/v1/routes", post(routes::routes))
         .route("/v1/tenants", get(lists::tenants))
         .route("/v1/usage", get(lists::usage))
@@ -114,6 +116,11 @@ async fn cluster(api: Shared) -> Answer<ClusterInfo> {
 async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
     let servers = api.lifecycle.ledger.with(|placement| placement.servers(Instant::now()));
     Ok(Json(servers.await?))
+}
+
+async fn moves(api: Shared, uri: Uri) -> Answer<Moves> {
+    let Query(query) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    Ok(Json(api.lifecycle.ledger.with(|placement| placement.moves(&query)).await?))
 }
 
 async fn redirect(

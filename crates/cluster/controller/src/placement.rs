@@ -9,6 +9,7 @@ mod census;
 mod duty;
 mod failover;
 mod hand_overs;
+mod history;
 mod leases;
 mod placed;
 mod requests;
@@ -29,6 +30,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use tidewell_protocol::control::{Load, Obstacle, Outcome};
+use tidewell_protocol::http::{MoveInfo, MoveReason};
 use tidewell_resources::SuspendDetector;
 use tidewell_types::{Error, Generation, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
@@ -37,6 +39,7 @@ pub(crate) use self::balance::{Balancer, Move};
 use self::census::Census;
 pub(crate) use self::census::CensusPage;
 pub(crate) use self::hand_overs::{Flushed, Preparation};
+use self::history::History;
 use self::leases::LeaseLists;
 use self::placed::Placed;
 pub(crate) use self::revocations::RELIANCE;
@@ -72,6 +75,7 @@ pub(crate) struct Placement {
     /// Each [`Preparation`] holds a copy of its tenant's entry.
     preparations: HashMap<TenantName, Arc<hand_overs::Rivals>>,
     suspensions: SuspendDetector,
+    history: History,
 
     // These follow from `tenants`, and `apply` keeps them so.
     /// The tenants that each server is to own, with their weights.
@@ -107,6 +111,7 @@ impl Placement {
             claims_end: now + policy.timing.silence,
             roster: Roster::new(saved.servers, policy.timing, now),
             suspensions: SuspendDetector::new(policy.machine_clocks),
+            history: History::new((policy.clock)()),
             policy,
             generation_floor: Generation(0),
             tenants: BTreeMap::new(),
@@ -226,6 +231,18 @@ impl Placement {
             self.roster.remove_tenant(server, placed.weight);
             self.displaced.remove(name);
             if from != to {
+                if let Some(to) = to {
+                    let (unix_ms, reason) = (self.unix_ms(), placed.move_reason);
+                    let (tenant, generation) = (name.clone(), tenant.generation());
+                    self.history.add(MoveInfo {
+                        unix_ms,
+                        tenant,
+                        from: server,
+                        to,
+                        generation,
+                        reason,
+                    });
+                }
                 placed = placed.after_move();
                 self.standbys.note_move(name, to);
             }
@@ -276,6 +293,7 @@ impl Placement {
             && let Some(to) = Scheduler::among(&self.roster, self.roster.takers(now))
                 .pick(self.weight(name), |_| true)
         {
+            self.explain_move(name, MoveReason::NotAttached);
             self.apply(name, Event::Moved { to, is_planned: false }, now);
         }
     }

@@ -8,8 +8,10 @@ mod layers;
 mod limits;
 mod list;
 mod lsn_at;
+mod moves;
 mod retention;
 mod show;
+mod top;
 mod usage;
 
 use anyhow::Result;
@@ -53,6 +55,10 @@ enum Action {
     },
     /// Lists the tenants and their owners
     List(list::Args),
+    /// Lists the busiest tenants, with their reads, log and commits
+    Top(top::Args),
+    /// Lists the latest moves and failovers, with their reasons
+    Moves(moves::Args),
     /// Shows a tenant's owner, positions and size
     Show(Name),
     /// Deletes a tenant, and keeps its data for a grace period
@@ -123,6 +129,8 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
     let (client, format) = (connect.client().await?, connect.format);
     let state = match action {
         Action::List(args) => return list::run(&client, args, format).await,
+        Action::Top(args) => return top::run(&client, args, format).await,
+        Action::Moves(args) => return moves::run(&client, args, format).await,
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
         Action::Delete(args) => return changes::delete(&client, args, format).await,

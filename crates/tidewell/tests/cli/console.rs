@@ -160,6 +160,8 @@ async fn a_failover_a_drain_and_a_lost_controller_are_seen_as_they_happen() {
     browser.sees("#servers tbody tr", "silent").await;
     browser.sees("#events", "Server 0 was failed over").await;
     browser.sees("#tenant", "generation 2").await;
+    browser.sees("#events", "shop left server 0 for").await;
+    browser.sees("#events", "in a failover: it was silent").await;
     browser.photograph("failover").await;
     cluster.start(Node::Server(0)).await.unwrap();
     browser.sees("#events", "Server 0 is well again").await;

@@ -11,6 +11,7 @@ mod demo;
 mod deploying;
 mod drops;
 mod garbled_headers;
+mod insight;
 mod launcher;
 mod limits;
 mod monitoring;

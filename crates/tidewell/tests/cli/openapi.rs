@@ -64,6 +64,7 @@ const TOUR: &[(&str, &str, u16)] = &[
     ("post /v1/tenants/{tenant}/branch", r#"{"parent": "nobody", "lsn": 10}"#, 404),
     ("post /v1/tenants/{tenant}/reset", r#"{"parent": "bank"}"#, 400),
     ("get /v1/branches", "", 200),
+    ("get /v1/moves?tenant=shop&server=1&limit=5", "", 200),
     ("get /v1/leader", "", 200),
     ("get /v1/cluster", "", 200),
     ("get /v1/servers", "", 200),

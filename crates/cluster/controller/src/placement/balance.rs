@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use tidewell_protocol::http::Duty;
+use tidewell_protocol::http::{Duty, MoveReason};
 use tidewell_types::{Generation, ServerId, TenantName, ThrottleCause};
 use tokio::time::Instant;
 
@@ -34,6 +34,7 @@ const REST_AFTER_A_REPORT: Duration = Duration::from_secs(60);
 pub(crate) struct Move {
     pub(crate) tenant: TenantName,
     pub(crate) to: ServerId,
+    reason: MoveReason,
     generation: Generation,
     pin: Option<ServerId>,
 }
@@ -52,6 +53,8 @@ pub(crate) struct Balancer {
 struct Plan<'a> {
     placement: &'a Placement,
     scheduler: Scheduler,
+    /// That of the moves which are chosen next.
+    reason: MoveReason,
     moves: Vec<Move>,
     chosen: BTreeSet<&'a TenantName>,
 }
@@ -59,8 +62,9 @@ struct Plan<'a> {
 impl Balancer {
     /// The moves that an operator is waiting for. The last ones must have ended.
     pub(crate) fn ordered_moves(placement: &mut Placement, now: Instant) -> Vec<Move> {
-        let mut plan = Plan::new(placement, placement.roster.takers(now));
+        let mut plan = Plan::new(placement, placement.roster.takers(now), MoveReason::Drain);
         placement.roster.with_duty(Duty::Draining).into_iter().for_each(|id| plan.drain(id, now));
+        plan.reason = MoveReason::Fill;
         let mut filled = placement.roster.with_duty(Duty::Filling);
         filled.retain(|&id| plan.scheduler.has(id) && !plan.fill(id));
         let moves = plan.moves;
@@ -72,7 +76,7 @@ impl Balancer {
     /// they are drained and not failed over.
     pub(crate) fn moves_off_stalled_disks(placement: &Placement, now: Instant) -> Vec<Move> {
         let diskless = placement.roster.diskless(now);
-        let mut plan = Plan::new(placement, placement.roster.takers(now));
+        let mut plan = Plan::new(placement, placement.roster.takers(now), MoveReason::StalledDisk);
         diskless.iter().for_each(|&id| plan.drain(id, now));
         if !plan.moves.is_empty() {
             tracing::warn!(
@@ -96,7 +100,8 @@ impl Balancer {
         let silence = placement.policy.timing.silence;
         placement.reports.retain(|_, &mut (_, at)| now - at < silence);
         self.moved_for_clients_at.retain(|_, &mut at| now - at < REST_AFTER_A_REPORT);
-        let mut plan = Plan::new(placement, placement.roster.visited_takers(now));
+        let mut plan =
+            Plan::new(placement, placement.roster.visited_takers(now), MoveReason::ClientReports);
         for (name, &(reported, _)) in &placement.reports {
             let is_there = |it: &Tenant| it.server() == reported && it.is_at_rest();
             if placement.tenants.get(name).is_some_and(is_there)
@@ -126,7 +131,7 @@ impl Balancer {
         let (full, others): (Vec<_>, Vec<_>) =
             roster.takers(now).partition(|&id| held(id).next().is_some());
         self.offered_at.retain(|_, &mut at| now - at < placement.policy.timing.rebalance);
-        let mut plan = Plan::new(placement, others.into_iter());
+        let mut plan = Plan::new(placement, others.into_iter(), MoveReason::NoRoom);
         for id in full {
             let mut tenants = Vec::from_iter(placement.owned_by(id));
             // A tenant that fills a server alone would fill the next one too.
@@ -161,7 +166,7 @@ impl Balancer {
         let settled = roster.takers(now).filter(|&id| roster.has_been_well(id, patience, now));
         // Otherwise it would refill a server that tenants have just left for their clients' sake.
         let settled = settled.filter(|&id| !roster.is_missed(id, now));
-        let mut plan = Plan::new(placement, settled);
+        let mut plan = Plan::new(placement, settled, MoveReason::Rebalance);
         let has_lasted = self.uneven_since.is_some_and(|since| now - since >= patience);
         let is_large = plan.has_large_gap();
         if patience.is_zero() || !roster.is_calm(now) || !(has_lasted || is_large) {
@@ -180,9 +185,13 @@ impl Balancer {
 }
 
 impl<'a> Plan<'a> {
-    fn new(placement: &'a Placement, takers: impl Iterator<Item = ServerId>) -> Self {
+    fn new(
+        placement: &'a Placement,
+        takers: impl Iterator<Item = ServerId>,
+        reason: MoveReason,
+    ) -> Self {
         let scheduler = Scheduler::among(&placement.roster, takers);
-        Plan { placement, scheduler, moves: Vec::new(), chosen: BTreeSet::new() }
+        Plan { placement, scheduler, reason, moves: Vec::new(), chosen: BTreeSet::new() }
     }
 
     fn drain(&mut self, id: ServerId, now: Instant) {
@@ -271,6 +280,7 @@ impl<'a> Plan<'a> {
         self.moves.push(Move {
             tenant: name.clone(),
             to,
+            reason: self.reason,
             generation: tenant.generation(),
             pin: tenant.pin,
         });
@@ -301,7 +311,7 @@ impl Placement {
     /// Makes a move, unless the tenant or the target has changed since it was chosen.
     pub(crate) fn make(
         &mut self,
-        Move { tenant, to, generation, pin }: &Move,
+        Move { tenant, to, reason, generation, pin }: &Move,
         preparation: &super::Preparation,
         now: Instant,
     ) -> bool {
@@ -311,7 +321,7 @@ impl Placement {
         let is_due = self.movable(tenant).is_ok_and(is_unchanged)
             && self.roster.takers(now).any(|id| id == *to);
         if is_due {
-            self.begin_move(tenant, *to, preparation, now);
+            self.begin_move(tenant, *to, *reason, preparation, now);
         }
         is_due
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewell_protocol::http::Health;
 use tokio::time::Instant;
 
+use super::history::failover_reason;
 use super::placed::Placed;
 use super::{NAMES_AT_ONCE, Placement};
 use crate::scheduler::Scheduler;
@@ -79,6 +80,7 @@ impl Placement {
             }
             // An owner that still takes calls can report its end, which spares the revocation.
             let is_in_touch = self.roster.is_in_touch(from, now);
+            self.explain_move(&name, failover_reason(failed.get(&from)));
             self.apply(&name, Event::FailedOver { to: survivor, is_in_touch }, now);
             moved += 1;
         }

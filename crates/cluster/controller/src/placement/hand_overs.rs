@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidewell_protocol::control::Expect;
-use tidewell_protocol::http::{Health, Migrate, Route};
+use tidewell_protocol::http::{Health, Migrate, MoveReason, Route};
 use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
@@ -117,9 +117,12 @@ impl Placement {
         &mut self,
         name: &TenantName,
         to: ServerId,
+        reason: MoveReason,
         preparation: &Preparation,
         now: Instant,
     ) -> Option<u64> {
+        tracing::info!(tenant = %name, %to, ?reason, "moving");
+        self.explain_move(name, reason);
         let is_serving = |it: &Flushed| {
             self.settled_route(name).is_some_and(|route| route.generation == it.owner.generation)
         };

@@ -3,6 +3,7 @@
 use std::mem;
 
 use tidewell_protocol::control::{LOAD_PERIOD, Load};
+use tidewell_protocol::http::MoveReason;
 
 use crate::weight::{Resource, Weight};
 
@@ -13,6 +14,10 @@ pub(super) struct Placed {
     pub(super) is_pinned: bool,
     /// Its commits since its owner's last report, as counted from their receipts.
     pub(super) commits: u16,
+    /// Those of the period before that report.
+    pub(super) reported_commits: u16,
+    /// Why it is to leave its server, once it is.
+    pub(super) move_reason: MoveReason,
     next_report: NextReport,
 }
 
@@ -29,11 +34,13 @@ impl Placed {
         weight: Weight::IDLE,
         is_pinned: false,
         commits: 0,
+        reported_commits: 0,
+        move_reason: MoveReason::Found,
         next_report: NextReport::First,
     };
 
     pub(super) fn after_move(self) -> Placed {
-        Placed { next_report: NextReport::Partial, ..self }
+        Placed { next_report: NextReport::Partial, move_reason: MoveReason::Found, ..self }
     }
 
     /// Whether it is known to have had no traffic lately.
@@ -43,7 +50,8 @@ impl Placed {
     }
 
     pub(super) fn take_report(&mut self, load: Load) {
-        let commits = f64::from(mem::take(&mut self.commits));
+        self.reported_commits = mem::take(&mut self.commits);
+        let commits = f64::from(self.reported_commits);
         let reported = Weight::of_tenant(load, commits / LOAD_PERIOD.as_secs_f64());
         self.weight = match mem::replace(&mut self.next_report, NextReport::Whole) {
             NextReport::First => reported,

@@ -1,7 +1,7 @@
 //! Begins what users ask for: changes to a name, and moves.
 
 use tidewell_protocol::control::Expired;
-use tidewell_protocol::http::{Migrate, Route};
+use tidewell_protocol::http::{Migrate, MoveReason, Route};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
@@ -144,8 +144,9 @@ impl Placement {
         let is_impatient = request.force && tenant.successor().is_some();
         let is_there = tenant.destination() == request.server && !is_impatient;
         self.roster.check_open(request.server)?;
+        let reason = if request.force { MoveReason::Forced } else { MoveReason::Requested };
         let hand_over =
-            (!is_there).then(|| self.begin_move(name, request.server, preparation, now));
+            (!is_there).then(|| self.begin_move(name, request.server, reason, preparation, now));
         self.set_pin(name, Some(request.server));
         Ok(hand_over.flatten())
     }

@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use tidewell_protocol::control::Obstacle;
+use tidewell_protocol::http::MoveReason;
 use tidewell_types::{ServerId, TenantName};
 use tokio::time::Instant;
 
@@ -96,6 +97,7 @@ impl Placement {
         let takers = Scheduler::among(&self.roster, self.roster.takers(now));
         if let Some(to) = [takers, formers].iter().find_map(|it| it.pick(weight, may_take)) {
             tracing::warn!(tenant = %name, %from, %to, "a server has no room");
+            self.explain_move(name, MoveReason::NoRoom);
             self.apply(name, Event::Moved { to, is_planned: true }, now);
         }
     }

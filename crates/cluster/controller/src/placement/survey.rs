@@ -2,20 +2,22 @@
 
 use std::cmp::Reverse;
 
-use tidewell_protocol::control::Load;
+use tidewell_protocol::control::{LOAD_PERIOD, Load};
 use tidewell_protocol::survey::{MOST_TENANTS, Survey, SurveyQuery, TenantLoad};
 use tidewell_types::TenantName;
 
 use super::Placement;
+use super::placed::Placed;
 use crate::weight::Weight;
 
 impl Placement {
     /// It looks once at each tenant, and sorts only as far as the end of the page.
     pub(crate) fn survey(&self, query: &SurveyQuery) -> Survey {
-        // A weight also counts commits, such as those of a creation, which the list does not show.
-        let rank = |name, weight: Weight| {
+        // The commits of its creation do not make a tenant busy.
+        let rank = |name, &Placed { weight, reported_commits, .. }: &Placed| {
             let counts = query.by_load && weight != Weight::IDLE;
-            if counts && self.load(name) != Load::default() { weight.rank() } else { 0 }
+            let is_used = || reported_commits > 2 || self.load(name) != Load::default();
+            if counts && is_used() { weight.rank() } else { 0 }
         };
         let is_tombstone = |name: &TenantName| {
             self.census.is_attached_vacant(name) && self.tenants[name].job().is_none()
@@ -24,7 +26,7 @@ impl Placement {
         let mut found: Vec<(Reverse<u64>, &TenantName)> = (servers.flat_map(|(_, owned)| owned))
             .filter(|(name, _)| name.as_str().contains(&query.text))
             .filter(|(name, _)| !is_tombstone(name))
-            .map(|(name, it)| (Reverse(rank(name, it.weight)), name))
+            .map(|(name, it)| (Reverse(rank(name, it)), name))
             .collect();
         let matching = found.len();
         let end = query.skip.saturating_add(query.limit.unwrap_or(MOST_TENANTS).min(MOST_TENANTS));
@@ -54,6 +56,8 @@ impl Placement {
     fn describe(&self, name: &TenantName) -> TenantLoad {
         let tenant = &self.tenants[name];
         let Load { reads_per_second, ingest_kb_per_second, stored_mb, .. } = self.load(name);
+        let placed = self.owned.get(&tenant.server()).and_then(|owned| owned.get(name));
+        let commits = placed.map_or(0, |it| u32::from(it.reported_commits));
         TenantLoad {
             tenant: name.clone(),
             server: tenant.server(),
@@ -61,6 +65,7 @@ impl Placement {
             attached: tenant.is_at_rest(),
             reads_per_second,
             ingest_kb_per_second,
+            commits_per_minute: commits * 60 / LOAD_PERIOD.as_secs() as u32,
             stored_mb,
         }
     }
