@@ -4,6 +4,7 @@ mod branches;
 mod capacity;
 mod changes;
 mod moves;
+mod slow_reads;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ pub use self::branches::*;
 pub use self::capacity::*;
 pub use self::changes::*;
 pub use self::moves::*;
+pub use self::slow_reads::*;
 pub use self::usage::*;
 pub use crate::changed_pages::JsonChangedPages;
 
@@ -661,6 +663,9 @@ pub struct ServerStatus {
     /// The time within which 99% of its recent reads had their bytes, as the upper bound of a
     /// histogram's bucket. It leaves out the wait for log and for the processor.
     pub read_p99_us: u64,
+    /// The same for how long requests waited for their log to become durable.
+    #[serde(default)]
+    pub commit_p99_us: u64,
     /// Requests that it has refused as `overloaded`.
     pub refused_requests: u64,
     /// Compactions that wait for their turn.

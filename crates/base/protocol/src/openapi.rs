@@ -20,8 +20,8 @@ use crate::http::{
     JsonChangedPages, LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore,
     MarkBeforeQuery, Migrate, MigrateQuery, Moves, MovesQuery, NameVersion, NameVersionQuery,
     PageQuery, PinQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Reset, Restore, Route,
-    RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete,
-    UsageList, UsageQuery, VersionQuery,
+    RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, SlowRead, TenantState, TenantUsage,
+    Undelete, UsageList, UsageQuery, VersionQuery,
 };
 use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
@@ -105,6 +105,8 @@ fn history(api: &mut Api) {
         .query::<PageQuery>().with_answer("application/octet-stream", None);
     api.add(Get, "/v1/tenants/{tenant}/pages/{page}/explain", "explain", "A read, step by step")
         .query::<PageQuery>().answers::<Explanation>();
+    api.add(Get, "/v1/tenants/{tenant}/slow-reads", "slowReads", "Its latest slow reads")
+        .lists::<SlowRead>();
     api.add(Post, "/v1/tenants/{tenant}/flush", "flush", "Answers once the log is durable")
         .may_take::<Flush>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/lock", "lock", "Takes, renews or releases the write lock")

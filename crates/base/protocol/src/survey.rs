@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_types::{Generation, ServerId, TenantName};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::http::{LayerInfo, TenantState};
+use crate::http::{LayerInfo, SlowRead, TenantState};
 
 /// The most tenants in one [`Survey`].
 pub const MOST_TENANTS: usize = 500;
@@ -70,4 +70,6 @@ pub struct Portrait {
     pub layers: Vec<LayerInfo>,
     /// As many of the layers that it has dropped and the store still has.
     pub deleting: Vec<LayerInfo>,
+    /// Its latest slow reads, newest first.
+    pub slow_reads: Vec<SlowRead>,
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    CommitInfo, Explanation, LayerInfo, LsnAt, MarkBefore, PinnedIndex, RaiseHorizon, TenantState,
-    TenantUsage,
+    CommitInfo, Explanation, LayerInfo, LsnAt, MarkBefore, PinnedIndex, RaiseHorizon, SlowRead,
+    TenantState, TenantUsage,
 };
 use tidewell_types::{
     Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms,
@@ -150,6 +150,11 @@ impl Tenant {
     /// The tenant's layers.
     pub async fn layers(&self) -> Result<Vec<LayerInfo>, Error> {
         self.ask_owner(self.call(Method::GET, "/layers"), |_| None).await
+    }
+
+    /// The tenant's latest slow reads on its present owner, newest first.
+    pub async fn slow_reads(&self) -> Result<Vec<SlowRead>, Error> {
+        self.ask_owner(self.call(Method::GET, "/slow-reads"), |_| None).await
     }
 
     /// Reads a page, and tells which layers that used, where each was, and where the time went.

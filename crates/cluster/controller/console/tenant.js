@@ -1,8 +1,8 @@
-// The tenant that the address names after its `#`: its three marks, and its layers.
+// The tenant that the address names after its `#`: its three marks, its slow reads and its layers.
 
 import { watch } from "./ask.js";
 import { clearLayers, showLayers } from "./layers.js";
-import { THROTTLE_CAUSES, byId, counted, duration, make, show, size, whole } from "./show.js";
+import { THROTTLE_CAUSES, byId, clockTime, counted, duration, make, show, size, whole } from "./show.js";
 
 const panel = byId("tenant-panel");
 /** The name whose picture is on the page. */
@@ -46,12 +46,30 @@ function showPortrait(portrait) {
       mark("ingested", state.ingested_lsn, "The end of what can be read"),
     ),
   );
+  showSlowReads(portrait.slow_reads);
   showLayers(portrait);
+}
+
+function showSlowReads(reads) {
+  const wait = (read) => `${whole(read.waited_us / 1000)} ms for the ${read.waited_for}`;
+  const line = (read) =>
+    make(
+      "li",
+      clockTime(read.unix_ms),
+      make("b", wait(read)),
+      `${counted(read.pages, "page")} from ${whole(read.first_page)} at ${whole(read.lsn)}`,
+      read.error && make("span.bad", ` ${read.error}`),
+    );
+  byId("slow-reads").hidden = reads.length === 0;
+  if (reads.length === 0) return;
+  const summary = ["Slow reads: the last, at ", clockTime(reads[0].unix_ms), `, waited ${wait(reads[0])}`];
+  show(byId("slow-reads"), make("summary", summary), make("ol", reads.map(line)));
 }
 
 /** The last picture stays, dimmed, while its owner is away. */
 function showError(error) {
   if (shown !== chosenTenant() || error.code === "no_such_tenant") clearLayers();
+  showSlowReads([]);
   panel.classList.add("stale");
   show(byId("tenant"), make("div.name", make("h2", chosenTenant()), make("p.warn", error.message)));
 }

@@ -282,18 +282,20 @@ impl Servers {
     }
 
     pub(crate) async fn portrait(&self, route: &Route) -> Result<Portrait, Error> {
-        let list = |path| {
+        let get = |path| {
             let url = format!("{}/v1/tenants/{}/{path}", route.url, route.tenant);
             let request = self
                 .http
                 .get(url)
                 .query(&cluster_of(route))
                 .query(&LayersQuery { newest: Some(MOST_LAYERS) });
-            self.send(route.server, request.timeout(CALL_LIMIT).query(&target(route)))
+            request.timeout(CALL_LIMIT).query(&target(route))
         };
+        let layers = self.send(route.server, get("layers")).await?;
+        let deleting = self.send(route.server, get("layers/deleting")).await?;
+        let slow_reads = self.send(route.server, get("slow-reads")).await?;
         // The state comes last, so that no layer reaches above its marks.
-        let (layers, deleting) = (list("layers").await?, list("layers/deleting").await?);
-        Ok(Portrait { state: self.state(route).await?, layers, deleting })
+        Ok(Portrait { state: self.state(route).await?, layers, deleting, slow_reads })
     }
 
     pub(crate) async fn publish_heat(&self, owner: &Route) -> Result<(), Error> {

@@ -174,6 +174,7 @@ impl Server {
             disk_reads,
             store_reads,
             ingested_bytes: usage.ingested_bytes,
+            commit_p99_us: usage.commit_p99.as_micros() as u64,
             read_p99_us: usage.read_p99.as_micros() as u64,
             refused_requests: self.admission.refused_requests(),
             waiting_compactions: usage.waiting_compactions,

@@ -11,6 +11,7 @@ use tidewell_cache::LayerCache;
 use tidewell_index::{Edit, Index, Swept};
 use tidewell_layer::{Layer, Namespace, Stratum};
 use tidewell_pages::{Cursor, prefetch_pages};
+use tidewell_protocol::http::WaitedFor;
 use tidewell_types::{
     Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
     TokenRule,
@@ -232,7 +233,8 @@ impl Tenant {
         wait: Duration,
     ) -> Result<(), Error> {
         if !self.0.reader.has_ingested(lsn) {
-            Box::pin(self.wait_for_log(lsn, wait)).await?;
+            let asked = (lsn, pages.first().map(|it| it.0), pages.len());
+            Box::pin(self.wait_for_position(asked, wait)).await?;
         }
         self.prefetch_first(lsn, pages);
         match self.begin_read(lsn, pages, &mut [])? {
@@ -278,7 +280,7 @@ impl Tenant {
         is_packed: &mut [bool],
         wait: Duration,
     ) -> Result<(), Error> {
-        let mut slice = TimeSlice::of_request();
+        let (began, mut slice) = (Instant::now(), TimeSlice::of_request());
         slice.deep_turns = depth.turns(pages.len());
         let slice = &slice;
         slice.charge(records);
@@ -298,7 +300,16 @@ impl Tenant {
             let reads = pages.map(|(_, it)| self.read_missing(&view, lsn, it.0, it.1, slice));
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
-        self.wait_for_storage(slice, wait.max(STORAGE_WAIT), pin!(read)).await?;
+        let outcome = self.wait_for_storage(slice, wait.max(STORAGE_WAIT), pin!(read)).await;
+        let waited_for = match outcome {
+            Err(_) => WaitedFor::Storage,
+            Ok(()) if missing.is_empty() => WaitedFor::Processor,
+            Ok(()) if missing.iter().any(|&at| pages[at].2) => WaitedFor::Store,
+            Ok(()) => WaitedFor::Disk,
+        };
+        let asked = (lsn, pages.first().map(|it| it.0), pages.len());
+        self.note_wait(asked, waited_for, began.elapsed(), outcome.as_ref().err());
+        outcome?;
         if self.0.context.config.verifies_reads {
             for (at, (page, out, _)) in pages.iter().enumerate() {
                 let answer = (&**out, is_packed.get(at) == Some(&true));
@@ -398,7 +409,7 @@ impl Tenant {
     ) -> Result<Trace, Error> {
         let began = Instant::now();
         if !self.0.reader.has_ingested(lsn) {
-            self.wait_for_log(lsn, wait).await?;
+            self.wait_for_position((lsn, Some(page), 1), wait).await?;
         }
         let (log_time, view) = (began.elapsed(), self.0.reader.view.load_full());
         self.check_readable(&view, lsn)?;
@@ -506,7 +517,15 @@ impl Tenant {
                 return Err(Error::conflict(message));
             }
         };
-        flush::flush_through(&self.0, through.lsn, Instant::now() + wait).await?;
+        if self.progress().durable.lsn < through.lsn {
+            let began = Instant::now();
+            let flushed = flush::flush_through(&self.0, through.lsn, began + wait).await;
+            // A request that does not wait only begins the flush.
+            if !wait.is_zero() {
+                self.0.context.metrics.commits.record_wait(began.elapsed());
+            }
+            flushed?;
+        }
         Ok(self.progress())
     }
 

@@ -32,6 +32,7 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
         "READS",
         "CACHED",
         "P99",
+        "COMMIT P99",
     ];
     let mut text = format!(
         "{}: servers alive {}/{}, tenants {tenants}, log not yet durable {}\n\n{}",
@@ -74,10 +75,14 @@ fn throttled(ServerInfo { server, status, .. }: &ServerInfo) -> Vec<String> {
     named.chain(others).collect()
 }
 
-fn row(server: &ServerInfo) -> [String; 10] {
+fn row(server: &ServerInfo) -> [String; 11] {
     let status = &server.status;
     let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
     let used = |bytes, budget| format!("{} ({:.0}%)", size(bytes), percent(bytes, budget));
+    let latency = |micros| match micros {
+        0 => "-".into(),
+        micros => format!("{} ms", micros as f64 / 1000.0),
+    };
     let cached = status.memory_reads + status.disk_reads;
     let reads = cached + status.store_reads;
     let tenants = match status.attached_tenants {
@@ -101,9 +106,7 @@ fn row(server: &ServerInfo) -> [String; 10] {
         known(used(status.disk_bytes, status.disk_budget_bytes)),
         known(reads.to_string()),
         known(if reads == 0 { "-".into() } else { format!("{:.1}%", percent(cached, reads)) }),
-        known(match status.read_p99_us {
-            0 => "-".into(),
-            micros => format!("{} ms", micros as f64 / 1000.0),
-        }),
+        known(latency(status.read_p99_us)),
+        known(latency(status.commit_p99_us)),
     ]
 }

@@ -11,6 +11,7 @@ mod lsn_at;
 mod moves;
 mod retention;
 mod show;
+mod slow_reads;
 mod top;
 mod usage;
 
@@ -121,6 +122,8 @@ enum Action {
     Usage(usage::Args),
     /// Finds the position that was durable at a time
     LsnAt(lsn_at::Args),
+    /// Lists a tenant's latest slow reads, with what each waited for
+    SlowReads(Name),
     /// Lists a tenant's layers
     Layers(Name),
 }
@@ -131,6 +134,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::List(args) => return list::run(&client, args, format).await,
         Action::Top(args) => return top::run(&client, args, format).await,
         Action::Moves(args) => return moves::run(&client, args, format).await,
+        Action::SlowReads(name) => return slow_reads::run(&name.at(&client), format).await,
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
         Action::Delete(args) => return changes::delete(&client, args, format).await,

@@ -31,6 +31,7 @@ const FOR_READERS: &[&str] = &[
     "GET /v1/tenants/shop/commits",
     "GET /v1/tenants/shop/changed-pages",
     "GET /v1/tenants/shop/mark-before",
+    "GET /v1/tenants/shop/slow-reads",
 ];
 const FOR_WRITERS: &[&str] =
     &["POST /v1/tenants/shop/log", "POST /v1/tenants/shop/flush", "POST /v1/tenants/shop/lock"];

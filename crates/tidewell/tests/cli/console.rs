@@ -62,6 +62,9 @@ async fn a_layer_is_coloured_by_where_it_is_all_through_its_life() {
     browser.sees(".layer.fetching", "delta").await;
     store.release(downloads).await.unwrap();
     browser.sees(".layer.local", "delta").await;
+    browser.sees("#slow-reads", "ms for the store").await;
+    browser.click("#slow-reads summary").await;
+    browser.sees("#slow-reads li", "1 page from 1 at 10").await;
 
     // A layer of its own, since one inside an index is deleted only minutes after it is dropped.
     shell.text("tenant compact shop").await;

@@ -1,9 +1,15 @@
 //! The commands by which a cluster says what it has done.
 
-use serde_json::{Value, json};
-use tidewell_local::Node;
+use std::time::Duration;
 
-use crate::shell::{Shell, Site, eventually};
+use serde_json::{Value, json};
+use tidewell_client::{Client, ClientOptions};
+use tidewell_emulator::{Control, Hold, Method};
+use tidewell_local::Node;
+use tidewell_types::{Lsn, PageNo};
+use tokio::time::sleep;
+
+use crate::shell::{Shell, Site, eventually, http};
 
 /// The tenant, the two servers and the reason of each move, oldest first.
 async fn moves(shell: &Shell, flags: &str) -> Value {
@@ -53,4 +59,47 @@ async fn a_tenant_that_only_makes_small_commits_is_at_the_top() {
     .await;
     assert_eq!(shell.text("tenant top").await.lines().count(), 3);
     assert_eq!(shell.run("tenant top --limit 501", b"").await.status.code(), Some(2));
+}
+
+#[tokio::test]
+async fn a_slow_read_is_listed_with_what_it_waited_for_and_a_slow_commit_is_counted() {
+    const DELAY: Duration = Duration::from_millis(400);
+    let Site { shell, cluster, .. } = &Site::new(1).await;
+    let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
+    shell.text("tenant create shop").await;
+    let client = Client::new(&cluster.url(), ClientOptions::default()).unwrap();
+    let tenant = client.tenant(&"shop".parse().unwrap());
+    let listed = async |waited_for: &str| {
+        let reads = shell.json("tenant slow-reads shop").await;
+        let found = reads.as_array().unwrap().iter().find(|it| it["waited_for"] == waited_for);
+        let read = found.unwrap_or_else(|| panic!("no wait for the {waited_for} in {reads}"));
+        json!([read["lsn"], read["first_page"], read["pages"], read["error"]])
+    };
+    assert_eq!(shell.json("tenant slow-reads shop").await, json!([]));
+
+    let uploads = store.hold(Hold::before(Method::Put, "index/")).await.unwrap();
+    let release = async |hold| {
+        store.wait_until_held(hold, 1).await.unwrap();
+        sleep(DELAY).await;
+        store.release(hold).await.unwrap();
+    };
+    tokio::join!(shell.text("append shop --page 7 --add 1"), release(uploads));
+    let metrics = format!("{}/metrics", cluster.url_of(Node::Server(0)));
+    let metrics = http().get(metrics).send().await.unwrap().text().await.unwrap();
+    for line in ["tidewell_commit_seconds_bucket{le=\"0.3\"} 0", "tidewell_commit_seconds_count 1"]
+    {
+        assert!(metrics.lines().any(|it| it == line), "no {line} in {metrics}");
+    }
+
+    shell.text("tenant evict shop").await;
+    let downloads = store.hold(Hold::before(Method::Get, "index/")).await.unwrap();
+    tokio::join!(tenant.read(Lsn(1), &[PageNo(7), PageNo(9)]), release(downloads)).0.unwrap();
+    assert_eq!(listed("store").await, json!([1, 7, 2, null]));
+
+    let url = format!("{}/v1/tenants/shop/pages/5?lsn=2&wait_ms=20", cluster.url());
+    for _ in 0..40 {
+        http().get(&url).send().await.unwrap().error_for_status().unwrap_err();
+    }
+    assert_eq!(listed("log").await, json!([2, 5, 1, "not_yet_ingested"]));
+    assert_eq!(shell.text("tenant slow-reads shop").await.lines().count(), 1 + 32);
 }

@@ -65,6 +65,7 @@ const TOUR: &[(&str, &str, u16)] = &[
     ("post /v1/tenants/{tenant}/reset", r#"{"parent": "bank"}"#, 400),
     ("get /v1/branches", "", 200),
     ("get /v1/moves?tenant=shop&server=1&limit=5", "", 200),
+    ("get /v1/tenants/{tenant}/slow-reads", "", 200),
     ("get /v1/leader", "", 200),
     ("get /v1/cluster", "", 200),
     ("get /v1/servers", "", 200),

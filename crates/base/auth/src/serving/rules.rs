@@ -33,6 +33,7 @@ pub(crate) fn need(method: &Method, path: &str) -> Need {
                 Ok(tenant),
                 []
                 | ["route" | "lsn-at" | "commits" | "changed-pages" | "mark-before" | "layers"]
+                | ["slow-reads"]
                 | ["layers", "deleting"]
                 | ["pages", _]
                 | ["pages", _, "explain"],

@@ -1,4 +1,4 @@
-//! What an operator can see of a tenant's insides: its layers, and the course of one read.
+//! What an operator can see of a tenant's insides: its layers, its slow reads, and the course of one read.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tidewell_cache::Location;
 use tidewell_engine::{Contribution, LayerList, LayerReport, Tenant};
 use tidewell_layer::StratumKind;
 use tidewell_protocol::http::{
-    DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, LayersQuery, Place,
+    DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, LayersQuery, Place, SlowRead,
 };
 use tidewell_protocol::serving::Refusal;
 use tidewell_types::{Error, PAGE_BYTES};
@@ -42,6 +42,10 @@ pub async fn layers(asked: Asked, uri: Uri) -> Result<Response, Refusal> {
 
 pub async fn deleting(asked: Asked, uri: Uri) -> Result<Response, Refusal> {
     list(asked, uri, Tenant::leaving_layers).await
+}
+
+pub async fn slow_reads(asked: Asked) -> Result<Json<Vec<SlowRead>>, Refusal> {
+    Ok(Json(asked.find().await?.slow_reads()))
 }
 
 async fn list(asked: Asked, uri: Uri, of: fn(&Tenant) -> LayerList) -> Result<Response, Refusal> {

@@ -49,6 +49,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/pages/{page}/explain", get(insight::explain))
         .route("/v1/tenants/{tenant}/layers", get(insight::layers))
         .route("/v1/tenants/{tenant}/layers/deleting", get(insight::deleting))
+        .route("/v1/tenants/{tenant}/slow-reads", get(insight::slow_reads))
         .route("/v1/tenants/{tenant}/lsn-at", get(tenants::lsn_at))
         .route("/v1/tenants/{tenant}/commits", get(branches::commits))
         .route("/v1/tenants/{tenant}/changed-pages", get(tenants::changed_pages))

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 use tidewell_auth::Subject;
-use tidewell_engine::{Progress, Tenant, UnfinishedRead};
+use tidewell_engine::{Progress, SLOW_READ, Tenant, UnfinishedRead};
+use tidewell_protocol::http::WaitedFor;
 use tidewell_protocol::wire::{Flush, Marks, Operation, Pages, Response, Target};
 use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
 use tokio::time::Instant;
@@ -29,6 +30,8 @@ pub struct Read {
     pub reserved: Option<Reservation>,
     /// Whether its answer may hold packed pages.
     pub may_pack: bool,
+    /// Whether it has waited for its tenant or its position, and not only in the queue.
+    pub was_early: bool,
 }
 
 /// The pages of a read that has begun.
@@ -53,7 +56,7 @@ impl Read {
     }
 
     /// Waits until the read can begin. It holds no page buffers meanwhile.
-    pub async fn wait_until_ready(self, server: ServerRef) -> Result<Read, Error> {
+    pub async fn wait_until_ready(mut self, server: ServerRef) -> Result<Read, Error> {
         let Target { tenant, incarnation, generation } = &self.target;
         let left = || self.wait_until.saturating_duration_since(Instant::now());
         let (incarnation, generation) = (Some(*incarnation), Some(*generation));
@@ -67,13 +70,30 @@ impl Read {
             Some(tenant) => tenant,
             None => {
                 Box::pin(preload_before_opening(&server, &self)).await;
-                server
+                let tenant = server
                     .find(tenant, incarnation, generation, self.subject, self.arrived, left())
-                    .await?
+                    .await?;
+                tenant.note_wait(self.asked(), WaitedFor::Owner, self.arrived.elapsed(), None);
+                tenant
             }
         };
-        tenant.wait_for_log(self.lsn, left()).await?;
+        tenant.wait_for_position(self.asked(), left()).await?;
+        self.was_early = true;
         Ok(self)
+    }
+
+    /// Tells its tenant's log of slow reads that it has left the queue, perhaps with an `error`.
+    pub fn note_queueing(&self, server: &Server, now: Instant, error: Option<&Error>) {
+        if now >= self.arrived + SLOW_READ
+            && !self.was_early
+            && let Ok(Some(tenant)) = self.tenant_if_ready(server)
+        {
+            tenant.note_wait(self.asked(), WaitedFor::Processor, now - self.arrived, error);
+        }
+    }
+
+    fn asked(&self) -> (Lsn, Option<PageNo>, usize) {
+        (self.lsn, self.pages.first().copied(), self.pages.len())
     }
 
     /// Builds the pages that need no waiting, in the very buffer that is sent.

@@ -207,7 +207,7 @@ impl Requests {
             let Some(next) = self.queue.pop(now) else {
                 if has_resumed { continue } else { break }
             };
-            self.run_or_expire(next);
+            self.run_or_expire(next, now);
         }
         Ok(())
     }
@@ -259,6 +259,7 @@ impl Requests {
             wait_until: now + wait,
             reserved,
             may_pack: frame.accepts_packed_pages(),
+            was_early: false,
         };
         if self.runs_arrivals_at_once() {
             return self.run(id, read);
@@ -278,13 +279,18 @@ impl Requests {
         self.queue.push(tenant, now, deadline, (id, read, reservation));
     }
 
-    fn run_or_expire(&mut self, next: Next<QueuedRead>) {
+    fn run_or_expire(&mut self, next: Next<QueuedRead>, now: Instant) {
         let (id, ran) = match next {
-            Next::Run((id, read, _)) => (id, self.run(id, read)),
-            Next::Expired((id, ..)) => {
+            Next::Run((id, read, _)) => {
+                read.note_queueing(&self.server, now, None);
+                (id, self.run(id, read))
+            }
+            Next::Expired((id, read, _)) => {
                 self.steps.spend_since(Instant::now());
                 self.server.admission.expired_reads.inc();
-                (id, Err(Error::overloaded("the read's deadline passed while it was queued")))
+                let error = Error::overloaded("the read's deadline passed while it was queued");
+                read.note_queueing(&self.server, now, Some(&error));
+                (id, Err(error))
             }
         };
         self.refuse_on_error(id, ran);

@@ -52,6 +52,8 @@ pub struct Usage {
     pub ingested_bytes: u64,
     /// The 99th percentile of how long recent reads waited for their bytes.
     pub read_p99: Duration,
+    /// The same for how long requests waited for their log to become durable.
+    pub commit_p99: Duration,
     /// Compactions that wait for their turn.
     pub waiting_compactions: u64,
     /// How far compaction is [behind](tidewell_resources::Debt), from 0 to 200.
@@ -80,6 +82,7 @@ impl Host {
         Usage {
             throttled: throttled.into_iter().map(name).collect(),
             read_p99: metrics.reads.recent_p99(Instant::now()),
+            commit_p99: metrics.commits.recent_p99(Instant::now()),
             waiting_compactions: self.context.compactions.waiting_jobs() as u64,
             debt_percent: (100.0 * self.context.debt().share()) as u64,
             unreported_receipts: self.receipts().unreported_count() as u64,

@@ -4,11 +4,13 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tidewell_types::{ErrorCode, ThrottleCause};
 
+use crate::shared::commit_metrics::CommitMetrics;
 use crate::shared::read_metrics::ReadMetrics;
 
 #[derive(Default)]
 pub struct Metrics {
     pub reads: ReadMetrics,
+    pub commits: CommitMetrics,
     corrupt_reads: Counter,
     unavailable_reads: Counter,
     pub ingested_bytes: Counter,
@@ -49,6 +51,7 @@ impl Metrics {
 
     pub fn register(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(self.reads.clone()));
+        registry.register_collector(Box::new(self.commits.clone()));
         for cause in ThrottleCause::ALL {
             let name = format!("appends_throttled_by_{}", cause.label());
             let help = format!("Appends of a tenant that were delayed or held because {cause}");

@@ -1,6 +1,7 @@
 //! What all the tenants of one server share: budgets, schedulers and metrics.
 
 pub mod check_window;
+pub mod commit_metrics;
 pub mod config;
 pub mod context;
 pub mod index_memory;

@@ -35,7 +35,7 @@ pub struct ReadStats {
 const BOUNDS: usize = 15;
 const LAYERS: [u64; BOUNDS] = [0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32, 64, 256];
 const RECORDS: [u64; BOUNDS] = [0, 1, 4, 16, 32, 64, 96, 112, 128, 160, 192, 256, 512, 1024, 8192];
-const WAIT_MICROS: [u64; BOUNDS] = [
+pub(super) const WAIT_MICROS: [u64; BOUNDS] = [
     10, 100, 250, 500, 1000, 2500, 5000, 10_000, 25_000, 50_000, 100_000, 300_000, 1_000_000,
     3_000_000, 10_000_000,
 ];
@@ -51,10 +51,26 @@ pub struct ReadMetrics(Arc<ThreadLocal<OneThread>>, Arc<Mutex<Checkpoints>>);
 
 /// The counts of all waits at two earlier times, of which the newer is dated.
 #[derive(Debug, Default)]
-struct Checkpoints {
+pub(super) struct Checkpoints {
     older: [u64; BOUNDS + 1],
     newer: [u64; BOUNDS + 1],
     taken_at: Option<Instant>,
+}
+
+impl Checkpoints {
+    /// Takes the present `counts` of a histogram of waits.
+    pub(super) fn recent_p99(&mut self, counts: [u64; BOUNDS + 1], now: Instant) -> Duration {
+        if self.taken_at.is_none_or(|taken_at| now >= taken_at + RECENT) {
+            *self = Checkpoints { older: self.newer, newer: counts, taken_at: Some(now) };
+        }
+        let recent = || counts.iter().zip(self.older).map(|(now, then)| now.saturating_sub(then));
+        let (all, mut so_far) = (recent().sum::<u64>(), 0);
+        let bucket = recent().position(|count| {
+            so_far += count;
+            so_far > 0 && 100 * so_far >= 99 * all
+        });
+        Duration::from_micros(bucket.map_or(0, |bucket| WAIT_MICROS[bucket.min(BOUNDS - 1)]))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -68,13 +84,18 @@ struct OneThread {
 }
 
 #[derive(Debug, Default)]
-struct Histogram {
+pub(super) struct Histogram {
     sum: AtomicU64,
     buckets: [AtomicU64; BOUNDS + 1],
 }
 
 impl Histogram {
-    fn observe(&self, bounds: &[u64; BOUNDS], value: u64) {
+    pub(super) fn sum_and_counts(&self) -> (u64, [u64; BOUNDS + 1]) {
+        (self.sum.load(Relaxed), self.buckets.each_ref().map(|count| count.load(Relaxed)))
+    }
+
+    /// Only one thread at a time may call this.
+    pub(super) fn observe(&self, bounds: &[u64; BOUNDS], value: u64) {
         let add = |cell: &AtomicU64, n| cell.store(cell.load(Relaxed).wrapping_add(n), Relaxed);
         add(&self.sum, value);
         add(&self.buckets[bounds.iter().take_while(|&&bound| bound < value).count()], 1);
@@ -127,19 +148,7 @@ impl ReadMetrics {
         let by_source = [0, 1, 2].map(|source| self.total(|own| &own.waits[source]).1);
         let counts: [u64; BOUNDS + 1] =
             std::array::from_fn(|at| by_source.iter().map(|it| it[at]).sum());
-        let checkpoints = &mut *self.1.lock();
-        if checkpoints.taken_at.is_none_or(|taken_at| now >= taken_at + RECENT) {
-            *checkpoints =
-                Checkpoints { older: checkpoints.newer, newer: counts, taken_at: Some(now) };
-        }
-        let recent =
-            || counts.iter().zip(checkpoints.older).map(|(now, then)| now.saturating_sub(then));
-        let (all, mut so_far) = (recent().sum::<u64>(), 0);
-        let bucket = recent().position(|count| {
-            so_far += count;
-            so_far > 0 && 100 * so_far >= 99 * all
-        });
-        Duration::from_micros(bucket.map_or(0, |bucket| WAIT_MICROS[bucket.min(BOUNDS - 1)]))
+        self.1.lock().recent_p99(counts, now)
     }
 
     fn total(&self, which: impl Fn(&OneThread) -> &Histogram) -> (u64, [u64; BOUNDS + 1]) {
@@ -176,7 +185,7 @@ impl Collector for ReadMetrics {
     }
 }
 
-fn write(
+pub(super) fn write(
     mut metric: MetricEncoder,
     (sum, counts): (u64, [u64; BOUNDS + 1]),
     bounds: [u64; BOUNDS],

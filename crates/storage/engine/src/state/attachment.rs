@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
 use tidewell_pages::Damaged;
+use tidewell_protocol::http::SlowRead;
 use tidewell_resources::{Charge, prefetch_for_writing, prefetch_memory};
 use tidewell_store::RequestCount;
 use tidewell_types::{Error, Generation, Incarnation, Lsn, TokenRule, UsageCounts};
@@ -46,6 +47,8 @@ pub struct Attachment {
     pub reader: Reader,
     pub writer: Writer,
     pub heat: Heat,
+    /// Newest first.
+    pub slow_reads: Mutex<VecDeque<SlowRead>>,
     pub read_rate: RateLimiter,
     pub log_rate: RateLimiter,
     /// The usage in the index that it began with.
@@ -116,6 +119,7 @@ impl Attachment {
             incarnation: index.incarnation(),
             token_rule: index.header().token_rule(),
             generation: index.generation(),
+            slow_reads: Mutex::default(),
             read_rate: RateLimiter::default(),
             log_rate: RateLimiter::default(),
             inherited_usage: index.header().usage,
