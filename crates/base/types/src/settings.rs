@@ -35,7 +35,7 @@ pub struct TenantLimits {
     /// How much log it may append in a second. Further appends wait, and are then `rate_limited`.
     #[schema(value_type = Option<u64>, minimum = 1)]
     pub log_bytes_per_second: Option<NonZeroU64>,
-    /// The size of its layers, history included, from which appends are refused as `full`.
+    /// The size of its history, without the copies that the server adds, from which appends are refused as `full`.
     #[schema(value_type = Option<u64>, minimum = 1)]
     pub stored_bytes: Option<NonZeroU64>,
 }

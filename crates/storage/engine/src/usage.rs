@@ -6,12 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_index::Edit;
+use foldhash::HashSet;
+use tidewell_index::{Edit, Index};
 use tidewell_protocol::http::TenantUsage;
 use tidewell_types::{Error, PAGE_BYTES, UsageCounts};
 use tokio::time::timeout;
 
 use crate::state::attachment::Attachment;
+use crate::state::size_limit::counted_bytes;
 use crate::tenant::Tenant;
 use crate::write::write_through::stored_pages::StoredPages;
 
@@ -41,6 +43,8 @@ impl Tenant {
             },
             logical_bytes: self.0.page_count.lock().map(|(_, pages)| pages * PAGE_BYTES as u64),
             stored_bytes: index.map().bytes(),
+            own_bytes: own_bytes(&index),
+            counted_bytes: counted_bytes(&index),
         })
     }
 
@@ -63,6 +67,17 @@ impl Tenant {
         };
         self.0.spawn(save).await
     }
+}
+
+fn own_bytes(index: &Index) -> u64 {
+    if index.header().source.is_none() {
+        return index.map().bytes();
+    }
+    let layers = index.map().iter().flat_map(|it| it.tiles()).map(|tile| &tile.layer);
+    // Image strata share layers.
+    let mut seen = HashSet::default();
+    let own = layers.filter(|it| it.object.namespace == *index.namespace() && seen.insert(it.id));
+    own.map(|layer| layer.bytes).sum()
 }
 
 /// Counts the stored pages, unless that is being done or they cannot have changed.

@@ -57,6 +57,15 @@ async fn usage_lasts_through_a_restore_and_an_undelete_and_a_new_tenant_counts_f
     shell.bytes("get a 1").await;
     assert_eq!(shell.json("tenant usage --save").await["tenants"][0]["saved"]["reads"], 1);
     shell.text("tenant branch a b").await;
+    let sizes = async |name| {
+        let usage = shell.json(&format!("tenant usage {name}")).await;
+        ["stored_bytes", "own_bytes"].map(|field| usage[field].as_u64().unwrap())
+    };
+    let [stored, own] = sizes("a").await;
+    assert_eq!([own, stored, 0], [stored, sizes("b").await[0], sizes("b").await[1]]);
+    shell.text("append b --page 3 --add 1").await;
+    let [grown, own] = sizes("b").await;
+    assert!(own > 0 && grown == stored + own, "{stored} {grown} {own}");
     shell.bytes("get a 1").await;
     shell.text("tenant restore a --lsn 1").await;
     assert_eq!([reads("a").await, reads("b").await], [2, 0]);

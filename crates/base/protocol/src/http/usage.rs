@@ -22,6 +22,12 @@ pub struct TenantUsage {
     pub logical_bytes: Option<u64>,
     /// The size of the layers that its index names, history included.
     pub stored_bytes: u64,
+    /// The part of that which it has written itself, and does not share with the tenant it was branched from.
+    #[serde(default)]
+    pub own_bytes: u64,
+    /// The part of `stored_bytes` that its limit counts: all but the images which only make reads faster.
+    #[serde(default)]
+    pub counted_bytes: u64,
 }
 
 /// The query of `GET /v1/usage`.

@@ -407,7 +407,7 @@ impl<'a> Job<'a> {
 async fn commit(
     attachment: &Attachment,
     plan: &Plan,
-    mut written: Option<Written>,
+    written: Option<Written>,
     is_past: bool,
 ) -> Result<(), Error> {
     let context = &attachment.context;
@@ -415,7 +415,6 @@ async fn commit(
     if let Plan::Collect(strata) | Plan::Merge(strata) = plan {
         edit.remove = strata.clone();
     }
-    let _until_committed = written.as_mut().and_then(|written| written.cuts.take());
     if let Some(Written { stratum, uploaded, copies, .. }) = written {
         let uploaded: Vec<_> =
             uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;

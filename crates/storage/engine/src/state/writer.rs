@@ -11,7 +11,6 @@ use tidewell_types::ServerId;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
-use crate::shared::context::Context;
 use crate::state::lag::Lag;
 use crate::state::lease::Lease;
 use crate::state::log::Log;
@@ -86,8 +85,8 @@ impl Writer {
         prefetch_memory(&self.bookkeeping);
     }
 
-    pub fn new(context: &Context, committer: Committer, lease: Arc<Lease>) -> Writer {
-        let size_limit = SizeLimit::new(committer.index(), context.config.max_undurable_bytes);
+    pub fn new(committer: Committer, lease: Arc<Lease>) -> Writer {
+        let size_limit = SizeLimit::new(committer.index());
         Writer {
             log: Mutex::new(Log {
                 ingested: committer.index().durable(),

@@ -235,10 +235,10 @@ async fn cut(
         Err(ReadError::Damaged) => return drop(attachment.abandon_as_damaged()),
         Err(_) => return,
     };
-    if is_wanted()
-        && (!has_size_limit(attachment)
-            || attachment.writer.log.lock().size_limit.reserve_cut_in_memtable(layer.start()))
-    {
+    if is_wanted() {
+        if has_size_limit(attachment) {
+            attachment.writer.log.lock().size_limit.record_cut();
+        }
         let base = pages.pack_materialized(page, lsn, &context.redo.base_of(&contents));
         layer.charge_cut(base.memory_bytes() as u64);
         if pages.put_base(page, lsn, BaseKind::Materialized, base).is_err() {
@@ -270,7 +270,7 @@ fn has_room_for_cut(attachment: &Arc<Attachment>, layer: &Memtable) -> bool {
     layer.cut_bytes() < context.config.most_cut_bytes()
         && log_bytes < Config::log_memory_that_stops_cuts(context.log_limit_bytes())
         && (!has_size_limit(attachment)
-            || attachment.writer.log.lock().size_limit.has_room_for_cut())
+            || attachment.writer.log.lock().size_limit.has_room_for_cuts(1))
 }
 
 fn has_size_limit(attachment: &Arc<Attachment>) -> bool {

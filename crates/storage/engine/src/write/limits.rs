@@ -15,6 +15,7 @@ use crate::state::attachment::Attachment;
 use crate::state::log::Log;
 use crate::state::pending_append::CheckedPart;
 use crate::state::rate_limit::over_rate;
+use crate::state::size_limit::counted_bytes;
 use crate::write::flush::flush_through;
 
 /// No append begins an upload while those of so many that were given up are still in the bucket.
@@ -151,16 +152,8 @@ fn check_size_after_parts(attachment: &Attachment, part: &CheckedPart) -> Result
         pending.heard_at = Instant::now();
         return Ok(false);
     }
-    if size_limit.waits_for_cuts(taken_bytes) {
-        return Err(merge_must_end());
-    }
     *written_through = None;
     Err(full(attachment))
-}
-
-/// A merge's cuts may take far less than it has reserved, so the tenant need not be full.
-fn merge_must_end() -> Error {
-    Error::overloaded("near the limit stored_bytes, a compaction must end first")
 }
 
 /// Refuses an append after `previous` if the tenant is full. Only a flush tells how much room the
@@ -190,8 +183,7 @@ async fn check_size(
             if is_committing || log.ingested != previous {
                 return Err(Error::overloaded("another append to this log is being saved"));
             }
-            let waits = log.size_limit.waits_for_cuts(0);
-            return Err(if waits { merge_must_end() } else { full(attachment) });
+            return Err(full(attachment));
         }
     }
     Ok(())
@@ -207,6 +199,6 @@ pub fn full(attachment: &Attachment) -> Error {
         "the tenant stores {} bytes, and its limit stored_bytes of {limit} leaves no room for this \
          append; retry only once it has shrunk, by drops of pages that it stores or a higher \
          horizon, or the limit is raised",
-        view.index.map().bytes()
+        counted_bytes(&view.index)
     ))
 }

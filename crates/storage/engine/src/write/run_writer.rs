@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tidewell_cache::{EXTENT_BYTES, Provisional, Source, Staged, Staging};
 use tidewell_index::{Upload, UploadError, Uploaded};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, TimeRange, Version};
-use tidewell_resources::{Charge, PROCESS_MEMORY};
+use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Lsn, PageNo, Record, TimeRun};
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
@@ -71,8 +71,6 @@ pub struct Written {
     pub waiting: Vec<(Staged, Upload)>,
     /// The cache's copies of the new layers, for [`Attachment::keep_copies`].
     pub copies: Vec<Provisional>,
-    /// The room under the tenant's limit that its cuts have reserved, to be kept until the commit.
-    pub cuts: Option<Charge>,
 }
 
 /// The uploaded layers of one [part](crate::compact::parts) of a compaction.
@@ -82,7 +80,6 @@ pub struct WrittenPart {
     begun: Vec<PageNo>,
     uploaded: Vec<Result<Uploaded, UploadError>>,
     copies: Vec<Provisional>,
-    cuts: Option<Charge>,
     times: Option<TimeRange>,
     dropped_pages: u64,
 }
@@ -120,7 +117,8 @@ pub struct RunWriter<'a> {
     times: Option<TimeRange>,
     /// See [`Stratum::dropped_pages`].
     pub dropped_pages: u64,
-    cuts: Option<Charge>,
+    /// How many cuts it has been asked to make.
+    cuts: u64,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
     begun: Vec<PageNo>,
     /// The ends of the last layers' uploads, which go on while the next is made. Each comes with the
@@ -155,7 +153,7 @@ impl<'a> RunWriter<'a> {
             shared_layers: None,
             times: None,
             dropped_pages: 0,
-            cuts: None,
+            cuts: 0,
             begun: Vec::new(),
             finishing: VecDeque::new(),
             most_finishing: 1,
@@ -276,10 +274,8 @@ impl<'a> RunWriter<'a> {
 
     /// Reserves the room for one more cut, if the tenant's limit on stored bytes leaves it.
     pub fn reserve_cut(&mut self) -> bool {
-        let cut = self.attachment.writer.log.lock().size_limit.reserve_cut();
-        let Some(cut) = cut else { return false };
-        self.cuts.get_or_insert_with(|| cut.meter().charge(0)).absorb(cut);
-        true
+        self.cuts += 1;
+        self.attachment.writer.log.lock().size_limit.has_room_for_cuts(self.cuts)
     }
 
     /// Whether [`RunWriter::drain`] has anything to do.
@@ -373,10 +369,9 @@ impl<'a> RunWriter<'a> {
 
     /// Gives up what it has written, after [`RunWriter::upload_all`].
     pub fn into_part(self) -> WrittenPart {
-        let RunWriter { audit, tiles, begun, uploaded, copies, cuts, times, dropped_pages, .. } =
-            self;
+        let RunWriter { audit, tiles, begun, uploaded, copies, times, dropped_pages, .. } = self;
         let audit = audit.into_part();
-        WrittenPart { audit, tiles, begun, uploaded, copies, cuts, times, dropped_pages }
+        WrittenPart { audit, tiles, begun, uploaded, copies, times, dropped_pages }
     }
 
     /// Adds the next part of the stratum, in place of writing it.
@@ -386,9 +381,6 @@ impl<'a> RunWriter<'a> {
         self.begun.extend(part.begun);
         self.uploaded.extend(part.uploaded);
         self.copies.extend(part.copies);
-        if let Some(cuts) = part.cuts {
-            self.cuts.get_or_insert_with(|| cuts.meter().charge(0)).absorb(cuts);
-        }
         (self.times, self.dropped_pages) = (self.times.or(part.times), part.dropped_pages);
     }
 
@@ -397,13 +389,7 @@ impl<'a> RunWriter<'a> {
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
         self.audit.finish(&stratum, &self.begun)?;
         let stratum = stratum.with_times(self.times).with_dropped_pages(self.dropped_pages);
-        Ok(Written {
-            stratum,
-            uploaded: self.uploaded,
-            waiting: self.waiting,
-            copies: self.copies,
-            cuts: self.cuts,
-        })
+        Ok(Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies })
     }
 
     /// As [`RunWriter::finish`], but a stratum of one small layer is left for its commit to carry.

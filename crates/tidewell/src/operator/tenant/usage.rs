@@ -60,6 +60,7 @@ fn describe(tenants: &[TenantUsage]) -> String {
             saved.store_requests.to_string(),
             usage.logical_bytes.map_or("-".into(), size),
             size(usage.stored_bytes),
+            size(usage.own_bytes),
             unsaved.reads.to_string(),
             size(unsaved.log_bytes),
         ]
@@ -72,6 +73,7 @@ fn describe(tenants: &[TenantUsage]) -> String {
             "STORE REQUESTS",
             "LOGICAL",
             "STORED",
+            "OWN",
             "UNSAVED READS",
             "UNSAVED LOG",
         ],
