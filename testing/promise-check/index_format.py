@@ -136,6 +136,7 @@ def parse_root(data):
     r.take(4 if flags & 1024 else 0)  # the successor
     flags & 2048 and r.varint()  # when the tenant got its name
     flags & 4096 and r.varint()  # its expiry
+    [r.varint() for _ in range(flags & 8192 and 3)]  # commits and other requests
     for _ in range(r.varint()):
         key = f"objects/{root['tenant']}/{root['created']}/{r.varint()}-{r.varint()}.chunk"
         root["chunks"][key] = key, r.varint(), int.from_bytes(r.take(4), "little")

@@ -38,12 +38,20 @@ pub struct TenantLimits {
     /// The size of its history, without the copies that the server adds, from which appends are refused as `full`.
     #[schema(value_type = Option<u64>, minimum = 1)]
     pub stored_bytes: Option<NonZeroU64>,
+    /// How many commits may save its log in a second. Further flushes wait, and then share a commit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub commits_per_second: Option<NonZeroU64>,
 }
 
 impl TenantLimits {
     /// No limits, which is the default.
-    pub const NONE: TenantLimits =
-        TenantLimits { reads_per_second: None, log_bytes_per_second: None, stored_bytes: None };
+    pub const NONE: TenantLimits = TenantLimits {
+        reads_per_second: None,
+        log_bytes_per_second: None,
+        stored_bytes: None,
+        commits_per_second: None,
+    };
 
     /// Whether no limit is set.
     pub fn is_unlimited(&self) -> bool {

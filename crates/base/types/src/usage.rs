@@ -12,6 +12,12 @@ pub struct UsageCounts {
     pub log_bytes: u64,
     /// Requests that its owners have made of the object store for its objects, retries included.
     pub store_requests: u64,
+    /// Commits that have saved log. Each takes a PUT, and may serve several requests.
+    #[serde(default)]
+    pub commits: u64,
+    /// Requests that return no page: appends, flushes, locks, and questions about the log.
+    #[serde(default)]
+    pub other_requests: u64,
 }
 
 impl UsageCounts {
@@ -28,7 +34,7 @@ impl UsageCounts {
     /// Whether these unsaved counts call for a commit. One store request does not, since the commit
     /// would leave its own request unsaved.
     pub fn is_worth_saving(self) -> bool {
-        self.reads > 0 || self.log_bytes > 0 || self.store_requests > 1
+        self.reads > 0 || self.log_bytes > 0 || self.other_requests > 0 || self.store_requests > 1
     }
 
     fn combine(self, other: UsageCounts, each: fn(u64, u64) -> u64) -> UsageCounts {
@@ -36,6 +42,8 @@ impl UsageCounts {
             reads: each(self.reads, other.reads),
             log_bytes: each(self.log_bytes, other.log_bytes),
             store_requests: each(self.store_requests, other.store_requests),
+            commits: each(self.commits, other.commits),
+            other_requests: each(self.other_requests, other.other_requests),
         }
     }
 }

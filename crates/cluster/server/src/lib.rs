@@ -9,6 +9,7 @@ mod metrics;
 mod run;
 mod runtime;
 mod server;
+mod usage_saver;
 mod wire;
 
 pub use cluster::directory_note::decode as decode_directory_note;

@@ -42,6 +42,7 @@ use crate::runtime::memory_limit::MEMORY_LIMIT_BYTES;
 use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
 use crate::runtime::threads::Threads;
 use crate::server::Server;
+use crate::usage_saver::keep_saving_usage;
 use crate::wire::connection::accept_connections;
 
 /// Each carries one request at a time, so this also bounds the HTTP requests that wait.
@@ -257,6 +258,7 @@ pub async fn serve(
     };
     threads.http.spawn(middleware.serve(http, CancellationToken::new()));
     background.spawn(keys.clone().keep_renewing());
+    background.spawn(keep_saving_usage(server.host.clone()));
     start_reclaimer(server.host.clone(), server.admission.arriving.clone())
         .map_err(StartError::Threads)?;
     on_ready(&url);

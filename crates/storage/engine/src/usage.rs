@@ -1,9 +1,11 @@
 //! Reports what a tenant has used, for billing.
 //!
 //! Every commit adds the counts since the one before to the index. So saved counts never fall, and a
-//! successor cannot count anything twice. No timer commits for their sake.
+//! successor cannot count anything twice. A tenant that makes no commits
+//! [gets one for their sake](Tenant::save_usage_if_stale) once it has been used enough.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashSet;
@@ -19,6 +21,8 @@ use crate::write::write_through::stored_pages::StoredPages;
 
 /// Nothing waits longer for a count of pages.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A tenant that is hardly used must not cost a PUT every few minutes.
+const REQUESTS_WORTH_A_PUT: u64 = 100;
 
 impl Tenant {
     /// Its usage. This writes nothing to the store.
@@ -51,6 +55,27 @@ impl Tenant {
     pub(crate) fn unsaved_usage(&self) -> UsageCounts {
         let requests = self.0.requests_since(self.index().header().usage);
         UsageCounts { log_bytes: self.undurable_bytes(), ..requests }
+    }
+
+    /// Counts a client's request that returns no page.
+    pub fn count_request(&self) {
+        self.0.reader.traffic.other_requests.fetch_add(1, Relaxed);
+    }
+
+    /// Begins to save its counts, if it has made no commit since the last call and they are worth a PUT.
+    pub fn save_usage_if_stale(&self) {
+        let index = self.index();
+        let is_stale = self.0.usage_seen_at.swap(index.number(), Relaxed) == index.number();
+        let unsaved = self.0.requests_since(index.header().usage);
+        if is_stale && unsaved.reads + unsaved.other_requests >= REQUESTS_WORTH_A_PUT {
+            drop(self.0.spawn(async |attachment: Arc<Attachment>| {
+                // A commit that is under way, however long an outage makes it, is followed by no other.
+                let Ok(mut committer) = attachment.writer.committer.try_lock() else {
+                    return Ok(());
+                };
+                attachment.commit_with(&mut committer, Edit::default(), || ()).await
+            }));
+        }
     }
 
     /// Commits its counts of reads and requests, if they are [worth that](UsageCounts::is_worth_saving).

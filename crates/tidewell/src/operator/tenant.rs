@@ -116,7 +116,7 @@ enum Action {
     },
     /// Shows or sets how much history a tenant keeps
     Retention(retention::Args),
-    /// Shows or sets a tenant's limits on reads, log and size
+    /// Shows or sets a tenant's limits on reads, log, commits and size
     Limits(limits::Args),
     /// Shows what one tenant or every tenant has used, for billing
     Usage(usage::Args),

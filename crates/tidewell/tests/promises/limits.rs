@@ -15,7 +15,8 @@ use crate::rig::{Rig, Subject, eventually, outage, refusal};
 /// Limits reads, log and stored bytes. 0 is no limit.
 async fn limit(subject: &Subject, limits: [u64; 3]) {
     let [reads_per_second, log_bytes_per_second, stored_bytes] = limits.map(NonZeroU64::new);
-    let limits = TenantLimits { reads_per_second, log_bytes_per_second, stored_bytes };
+    let limits =
+        TenantLimits { reads_per_second, log_bytes_per_second, stored_bytes, ..TenantLimits::NONE };
     subject.tenant.set_settings(TenantSettings { limits, ..Default::default() }).await.unwrap();
 }
 
@@ -217,4 +218,24 @@ async fn an_entry_in_parts_is_slowed_to_the_limit_and_outlasts_the_deadline_of_e
     assert!(early.is_err(), "{early:?}");
     limit(&shop, [0, 0, 0]).await;
     assert_eq!(append.await.unwrap().lsn, Lsn(1));
+}
+
+#[tokio::test]
+async fn commits_are_slowed_to_their_limit_on_a_later_owner_and_counted_with_the_other_requests() {
+    let rig = Rig::start(2).await;
+    let shop = rig.create("shop", 0).await;
+    let limits = TenantLimits { commits_per_second: NonZeroU64::new(5), ..TenantLimits::NONE };
+    shop.tenant.set_settings(TenantSettings { limits, ..Default::default() }).await.unwrap();
+    rig.migrate(&shop, 1, false).await;
+    let (owner, mut tip, began) = (shop.owner().await, shop.tip, Instant::now());
+    // One second's worth and one commit are not waited for.
+    for entry in images(1..=16) {
+        tip = owner.append(tip, &[entry]).await.unwrap().ingested;
+        owner.flush(tip).await.unwrap();
+    }
+    assert!(began.elapsed() >= Duration::from_secs(2), "{:?}", began.elapsed());
+    shop.tenant.compact().await.unwrap();
+    rig.restart(Node::Server(1)).await;
+    let saved = shop.tenant.usage().await.unwrap().saved;
+    assert_eq!((saved.commits, saved.other_requests), (16, 32));
 }

@@ -80,6 +80,18 @@ impl Asked {
         Ok((tenant, self.wait(default_ms).saturating_sub(began.elapsed())))
     }
 
+    /// As [`Asked::run`], for a writer's request, which counts in the tenant's usage.
+    async fn run_for_writer<Work>(self, work: impl FnOnce(Tenant, Duration) -> Work) -> Answer
+    where
+        Work: Future<Output = Result<Option<Progress>, Error>>,
+    {
+        self.run(|tenant, wait| {
+            tenant.count_request();
+            work(tenant, wait)
+        })
+        .await
+    }
+
     /// Does `work` with the tenant and the time that it may wait, and answers with its state.
     async fn run<Work>(self, work: impl FnOnce(Tenant, Duration) -> Work) -> Answer
     where
@@ -138,6 +150,7 @@ pub fn page_at(page: &str, uri: &Uri) -> Result<(PageNo, Lsn), Error> {
 pub async fn changed_pages(asked: Asked, uri: Uri) -> Result<Json<JsonChangedPages>, Refusal> {
     let stretch = query(&uri)?;
     let (tenant, wait) = asked.find_with_wait(DEFAULT_WAIT_MS).await?;
+    tenant.count_request();
     Ok(Json(tenant.changed_pages(stretch, wait).await?.into()))
 }
 
@@ -221,11 +234,11 @@ pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body
             part_digest = Some(digest);
             Ok(Some(progress))
         };
-        let Json(state) = asked.run(take).await?;
+        let Json(state) = asked.run_for_writer(take).await?;
         return Ok(Json(TenantState { part_digest, ..state }));
     }
     asked
-        .run(async |tenant, wait| {
+        .run_for_writer(async |tenant, wait| {
             tenant
                 .append_up_to(highest, prev_lsn, prev_digest, end_digest, encoded.into(), wait)
                 .await
@@ -240,14 +253,18 @@ pub async fn flush(asked: Asked, body: Body) -> Answer {
         Flush { lsn: None, digest: None } => None,
         _ => return Err(Error::invalid("a flush names both lsn and digest, or neither").into()),
     };
-    asked.run(async |tenant, wait| tenant.flush(through, wait).await.map(Some)).await
+    asked.run_for_writer(async |tenant, wait| tenant.flush(through, wait).await.map(Some)).await
 }
 
 pub async fn lock(asked: Asked, body: Body) -> Answer {
     let Lock { writer, hold_ms, patience_ms } = parse_body(body, SMALL_BODY_BYTES).await?;
     let [hold, patience] =
         [hold_ms, patience_ms.unwrap_or(0)].map(|ms| Duration::from_millis(ms.into()));
-    asked.run(async |tenant, wait| tenant.lock(writer, hold, patience, wait).await.map(Some)).await
+    asked
+        .run_for_writer(async |tenant, wait| {
+            tenant.lock(writer, hold, patience, wait).await.map(Some)
+        })
+        .await
 }
 
 pub async fn compact(asked: Asked) -> Answer {

@@ -169,6 +169,7 @@ pub async fn answer_log_request(
             Ok(tenant) => tenant,
             Err(error) => return refusal(error),
         };
+    tenant.count_request();
     let wait = wait.saturating_sub(began.elapsed());
     let progress = match operation {
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),

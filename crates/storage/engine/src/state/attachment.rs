@@ -6,7 +6,7 @@
 //! An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -49,6 +49,9 @@ pub struct Attachment {
     pub heat: Heat,
     /// Newest first.
     pub slow_reads: Mutex<VecDeque<SlowRead>>,
+    /// The number of its index when its usage was last looked at for saving.
+    pub usage_seen_at: AtomicU64,
+    pub commit_rate: RateLimiter,
     pub read_rate: RateLimiter,
     pub log_rate: RateLimiter,
     /// The usage in the index that it began with.
@@ -120,6 +123,8 @@ impl Attachment {
             token_rule: index.header().token_rule(),
             generation: index.generation(),
             slow_reads: Mutex::default(),
+            usage_seen_at: AtomicU64::new(0),
+            commit_rate: RateLimiter::default(),
             read_rate: RateLimiter::default(),
             log_rate: RateLimiter::default(),
             inherited_usage: index.header().usage,
@@ -165,10 +170,12 @@ impl Attachment {
         self.reader.traffic.reads.prefetch();
     }
 
-    /// The reads and store requests that are not among the `saved` counts of one of its indexes.
+    /// The reads and other requests that are not among the `saved` counts of one of its indexes.
     pub fn requests_since(&self, saved: UsageCounts) -> UsageCounts {
         let (reads, store_requests) = (self.reader.traffic.reads.get(), self.store_requests.get());
-        self.inherited_usage.plus(UsageCounts { reads, log_bytes: 0, store_requests }).since(saved)
+        let other_requests = self.reader.traffic.other_requests.load(Relaxed);
+        let own = UsageCounts { reads, store_requests, other_requests, ..UsageCounts::default() };
+        self.inherited_usage.plus(own).since(saved)
     }
 
     pub fn progress(&self) -> Progress {

@@ -33,6 +33,8 @@ pub struct Traffic {
 #[derive(Default)]
 pub struct TrafficCounter {
     pub reads: ReadCount,
+    /// Requests that return no page.
+    pub other_requests: AtomicU64,
     reported_reads: AtomicU64,
     ingested_bytes: AtomicU64,
     extra_reads: AtomicU64,

@@ -12,7 +12,7 @@ use tidewell_cache::Provisional;
 use tidewell_index::{CommitError, Committer, Edit};
 use tidewell_protocol::control::{EncodedRoot, Outcome};
 use tidewell_types::{Error, Lsn, Mark, Retention, ServerId};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::state::attachment::Attachment;
 use crate::state::layer_report;
@@ -56,6 +56,13 @@ impl Attachment {
     ) -> Result<(), Error> {
         if committer.index().header().successor.is_some() {
             self.ended.cancelled().await;
+        }
+        if !edit.marks.is_empty() {
+            edit.used.commits = 1;
+            if let Some(limit) = committer.index().settings().limits.commits_per_second {
+                Box::pin(self.ended.run_until_cancelled(sleep(self.commit_rate.delay()))).await;
+                self.commit_rate.charge(1, limit);
+            }
         }
         self.check_live()?;
         self.confirm_lease().await?;

@@ -37,3 +37,25 @@ fn store_requests_include_the_deletions_of_layers() {
 fn store_requests_include_the_deletions_of_old_indexes() {
     simulate(assert_all_requests_are_counted(5 * MINUTE));
 }
+
+#[test]
+fn counts_are_saved_for_their_own_sake_only_without_a_commit_and_after_enough_requests() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        let tenant = checked.tenant.clone();
+        let saved_after = async |requests| {
+            (0..requests).for_each(|_| tenant.count_request());
+            tenant.save_usage_if_stale();
+            tokio::time::sleep(crate::server::MINUTE).await;
+            tenant.index().header().usage.other_requests
+        };
+        assert_eq!(
+            [saved_after(98).await, saved_after(1).await, saved_after(1).await],
+            [0, 0, 100]
+        );
+        checked.touch([0]).await;
+        checked.flush().await;
+        assert_eq!([saved_after(500).await, saved_after(0).await], [100, 600]);
+    });
+}

@@ -43,6 +43,7 @@ const HAS_GAPS: u64 = 512;
 const HAS_SUCCESSOR: u64 = 1024;
 const HAS_NAMED: u64 = 2048;
 const HAS_EXPIRY: u64 = 4096;
+const HAS_COMMITS: u64 = 8192;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -145,19 +146,27 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
     let Succession { id, tokens_from_unix_ms, named_unix_ms, deleted_unix_ms, gaps } =
         header.succession;
     let has_succession = (tokens_from_unix_ms, deleted_unix_ms) != (0, 0);
+    let UsageCounts { reads, log_bytes, store_requests, commits, other_requests } = header.usage;
+    let TenantLimits { reads_per_second, log_bytes_per_second, stored_bytes, commits_per_second } =
+        header.settings.limits;
+    let or_zero = |limit: Option<NonZeroU64>| limit.map_or(0, NonZeroU64::get);
+    let usage = [reads, log_bytes, store_requests];
+    let limits = [reads_per_second, log_bytes_per_second, stored_bytes].map(or_zero);
+    let commits = [commits, other_requests, or_zero(commits_per_second)];
     let flags = [
         (IS_RELEASED, header.is_released),
         (HAS_UNKNOWN_LISTS, header.has_unknown_lists),
         (HAS_SOURCE, header.source.is_some()),
         (IS_RESTORED, header.restored_from.is_some()),
-        (HAS_USAGE, header.usage != UsageCounts::default()),
-        (HAS_LIMITS, !header.settings.limits.is_unlimited()),
+        (HAS_USAGE, usage != [0; 3]),
+        (HAS_LIMITS, limits != [0; 3]),
         (HAS_SUCCESSION, has_succession),
         (HAS_ID, true),
         (HAS_GAPS, !gaps.is_empty()),
         (HAS_SUCCESSOR, header.successor.is_some()),
         (HAS_NAMED, named_unix_ms != 0),
         (HAS_EXPIRY, header.settings.expires_unix_ms.is_some()),
+        (HAS_COMMITS, commits != [0; 3]),
     ];
     put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -185,15 +194,11 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
     put_settings(out, header.settings);
     put_marks(out, &header.marks);
     header.timeline.encode(out);
-    if header.usage != UsageCounts::default() {
-        let UsageCounts { reads, log_bytes, store_requests } = header.usage;
-        put_numbers(out, [reads, log_bytes, store_requests]);
+    if usage != [0; 3] {
+        put_numbers(out, usage);
     }
-    if !header.settings.limits.is_unlimited() {
-        let TenantLimits { reads_per_second, log_bytes_per_second, stored_bytes } =
-            header.settings.limits;
-        let limits = [reads_per_second, log_bytes_per_second, stored_bytes];
-        put_numbers(out, limits.map(|limit| limit.map_or(0, NonZeroU64::get)));
+    if limits != [0; 3] {
+        put_numbers(out, limits);
         put_varint(out, header.promised_log_bytes);
     }
     if has_succession {
@@ -209,11 +214,14 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         put_varint(out, named_unix_ms);
     }
     header.settings.expires_unix_ms.inspect(|unix_ms| put_varint(out, unix_ms.get()));
+    if commits != [0; 3] {
+        put_numbers(out, commits);
+    }
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.varint()?;
-    if flags >= 2 * HAS_EXPIRY {
+    if flags >= 2 * HAS_COMMITS {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
@@ -248,6 +256,7 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
             reads: fields.varint()?,
             log_bytes: fields.varint()?,
             store_requests: fields.varint()?,
+            ..UsageCounts::default()
         };
     }
     if flags & HAS_LIMITS != 0 {
@@ -256,6 +265,7 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
             reads_per_second: limit()?,
             log_bytes_per_second: limit()?,
             stored_bytes: limit()?,
+            commits_per_second: None,
         };
         if header.settings.limits.is_unlimited() {
             return Err(Malformed("it announces limits and has none"));
@@ -285,6 +295,10 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     if flags & HAS_EXPIRY != 0 {
         let unix_ms = NonZeroU64::new(fields.varint()?).ok_or(Malformed("its expiry is 0"))?;
         header.settings.expires_unix_ms = Some(unix_ms);
+    }
+    if flags & HAS_COMMITS != 0 {
+        (header.usage.commits, header.usage.other_requests) = (fields.varint()?, fields.varint()?);
+        header.settings.limits.commits_per_second = NonZeroU64::new(fields.varint()?);
     }
     Ok(header)
 }

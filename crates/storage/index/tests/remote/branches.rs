@@ -436,7 +436,8 @@ async fn an_undo_never_reaches_an_earlier_tenant_of_the_name() {
 async fn usage_is_kept_for_exactly_as_long_as_the_tenant_keeps_its_namespace() {
     let bucket = TestBucket::new(1);
     let mut owner = parent(&bucket).await;
-    let used = UsageCounts { reads: 1, log_bytes: 2, store_requests: 3 };
+    let used =
+        UsageCounts { reads: 1, log_bytes: 2, store_requests: 3, commits: 4, other_requests: 5 };
     owner.commit(Edit { used, ..Edit::default() }).await.unwrap();
     let original = owner.committer.index().clone();
     let restore = || TenantChange::Restore {

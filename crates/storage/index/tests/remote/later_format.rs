@@ -16,11 +16,11 @@ async fn assert_only_unchecked(bucket: &std::sync::Arc<TestBucket>) {
 
 #[tokio::test(start_paused = true)]
 async fn an_index_with_a_later_version_flag_or_state_is_neither_damage_nor_replaced_by_force() {
-    // The version, the second byte of the flags, and the state.
-    for byte in [4, 7, 9] {
+    // The version, the second byte of the flags (which announces a third), and the state.
+    for (byte, value) in [(4, 64), (7, 128), (9, 64)] {
         let bucket = TestBucket::new(1);
         let Owner { store, committer } = Owner::attach(bucket.store(), 1).await;
-        alter_head(&bucket, |root| root[byte] = 64);
+        alter_head(&bucket, |root| root[byte] = value);
         let keys = bucket.keys();
         let forced = force(&store, 1000 * bucket.seconds(), &[]).await;
         assert!(matches!(forced, Err(AttachError::Corrupt(later)) if !later.is_damage()));

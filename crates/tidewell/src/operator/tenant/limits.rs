@@ -25,6 +25,9 @@ pub struct Limits {
     /// The most log that it may append in a second, such as 5MB, or none
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     log_bytes_per_second: Option<Limit>,
+    /// The most commits that may save its log in a second, or none
+    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
+    commits_per_second: Option<Limit>,
     /// The most that it may store, history included, such as 20GB, or none
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     stored_bytes: Option<Limit>,
@@ -49,7 +52,8 @@ fn limit(text: &str, number: Option<u64>) -> Option<Limit> {
 
 impl Limits {
     fn is_any_given(&self) -> bool {
-        self.reads_per_second.or(self.log_bytes_per_second).or(self.stored_bytes).is_some()
+        let rates = self.reads_per_second.or(self.log_bytes_per_second).or(self.commits_per_second);
+        rates.or(self.stored_bytes).is_some()
     }
 
     /// Replaces those of the `present` limits that were given.
@@ -59,6 +63,7 @@ impl Limits {
             reads_per_second: choose(self.reads_per_second, present.reads_per_second),
             log_bytes_per_second: choose(self.log_bytes_per_second, present.log_bytes_per_second),
             stored_bytes: choose(self.stored_bytes, present.stored_bytes),
+            commits_per_second: choose(self.commits_per_second, present.commits_per_second),
         }
     }
 }
@@ -78,6 +83,7 @@ pub fn describe(limits: TenantLimits) -> String {
     let each = [
         limits.reads_per_second.map(|pages| format!("{pages} reads/s")),
         limits.log_bytes_per_second.map(|bytes| format!("{}/s of log", size(bytes.get()))),
+        limits.commits_per_second.map(|commits| format!("{commits} commits/s")),
         limits.stored_bytes.map(|bytes| format!("{} stored", size(bytes.get()))),
     ];
     let set = Vec::from_iter(each.into_iter().flatten());

@@ -56,7 +56,9 @@ fn describe(tenants: &[TenantUsage]) -> String {
         [
             usage.tenant.to_string(),
             saved.reads.to_string(),
+            saved.other_requests.to_string(),
             size(saved.log_bytes),
+            saved.commits.to_string(),
             saved.store_requests.to_string(),
             usage.logical_bytes.map_or("-".into(), size),
             size(usage.stored_bytes),
@@ -69,7 +71,9 @@ fn describe(tenants: &[TenantUsage]) -> String {
         [
             "TENANT",
             "READS",
+            "OTHER REQUESTS",
             "LOG",
+            "COMMITS",
             "STORE REQUESTS",
             "LOGICAL",
             "STORED",
