@@ -46,6 +46,21 @@ async fn a_commit_that_finds_no_room_is_rolled_back_and_every_confirmed_one_is_k
 }
 
 #[tokio::test]
+async fn an_import_is_stored_once_however_many_small_commits_follow() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    limit(&rig, "shop", 15_000_000).await;
+    shell.ok("CREATE TABLE t AS SELECT randomblob(1000) FROM generate_series(1, 10000);").await;
+    for _ in 0..400 {
+        shell.ok("INSERT INTO t VALUES ('x');").await;
+    }
+    let stored_bytes = rig.tenant("shop").usage().await.unwrap().stored_bytes;
+    assert!(stored_bytes < 11_000_000, "{stored_bytes}");
+    rig.tenant("shop").compact().await.unwrap();
+    shell.ok("DELETE FROM t WHERE rowid < 100;").await;
+}
+
+#[tokio::test]
 async fn a_large_transaction_that_does_not_fit_leaves_room_for_a_small_one() {
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;

@@ -271,6 +271,18 @@ impl<'a> Interval<'a> {
         TopSizes { image_bytes: self.base_bytes(), delta_bytes: bytes(batch) }
     }
 
+    /// A tenant's first images would mostly copy a delta that is over twice all its others, as an
+    /// import is. So that delta counts as the images that are there already.
+    fn sizes_above_import(&self) -> TopSizes {
+        let sizes = self.sizes();
+        let largest = self.deltas.iter().take(MAX_INPUTS).map(|it| it.bytes()).max().unwrap_or(0);
+        let others = sizes.delta_bytes - largest;
+        match self.base.is_none() && largest > JOB_BYTES + 2 * others {
+            true => TopSizes { image_bytes: largest, delta_bytes: others },
+            false => sizes,
+        }
+    }
+
     fn image(&self) -> Option<Plan> {
         self.image_of(MAX_INPUTS)
     }
@@ -356,7 +368,7 @@ fn demanded(top: &Interval, demand: Demand) -> Option<Plan> {
 
 fn flatten_top<'a>(strata: impl Strata<'a>, demand: Demand) -> Option<Plan> {
     let top = Interval::top(strata.rev());
-    let sizes @ TopSizes { image_bytes, delta_bytes } = top.sizes();
+    let sizes @ TopSizes { image_bytes, delta_bytes } = top.sizes_above_import();
     let is_deep = top.deltas.len() >= demand.depth;
     let is_heavy = top.deltas.len() >= LEAST_INPUTS
         && delta_bytes / DELTAS_PER_IMAGE >= sizes.image_cost_bytes();
@@ -371,7 +383,7 @@ fn flatten_top<'a>(strata: impl Strata<'a>, demand: Demand) -> Option<Plan> {
     }
     // Images would soon follow such a merge of a backlog, and its cuts can cost more than they do.
     let is_futile = |merge: &Plan| {
-        merge.inputs().count() >= 2 * LEAST_INPUTS && 3 * merge.input_bytes() >= top.base_bytes()
+        merge.inputs().count() >= 2 * LEAST_INPUTS && 3 * merge.input_bytes() >= image_bytes
     };
     match top.merge_similar() {
         Some(merge) if is_futile(&merge) => top.image(),
