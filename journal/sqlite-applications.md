@@ -38,6 +38,11 @@ The refusal comes at the commit and not at the lock, so that a `BEGIN IMMEDIATE`
 which programs already know to mean that nothing has happened. A server notices an outage only when its own requests fail, so
 the first commits still wait.
 
+That was not enough for Django. Behind the commit that had met the outage, each new writer was busy at its lock, and SQLite retried that for the recipe's
+`busy_timeout` of 30 s. Any code but busy would have looked like a commit in doubt. SQLite counts the sleeps that it asks of the VFS and reads no clock, so the extension
+now returns from those at once. We also tried to end the wait of the writer that already held the lock. That broke `an_insert_is_not_refused_as_a_duplicate_of_a_row_that_can_be_lost`,
+which holds such a writer to its `timeout`, so it still waits.
+
 A connection whose commit is in doubt is busy too, even for a query. To let it read what is durable would be faster, but the
 manual tells a program to look on that connection whether its commit has happened. It would then repeat work that is saved later.
 

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use tidewell_emulator::Faults;
+use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_protocol::http::{Point, RouteAnswer};
 use tidewell_types::Lsn;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Rig, outage};
+use crate::rig::{Rig, eventually, outage};
 use crate::shell::{BUSY, PATIENCE};
 use crate::statements::fetched;
+use crate::undurable::wait_until_lock_is_held;
 
 const REOPEN: &str = ".open file:shop?vfs=tidewell";
 const FILL: &str = "CREATE TABLE t AS SELECT value % 29 AS n, randomblob(1000) AS v \
@@ -76,6 +77,33 @@ async fn await_storeless(rig: &Rig, is_storeless: bool) {
         }
     };
     timeout(PATIENCE, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn writers_behind_a_commit_that_met_an_outage_are_refused_whatever_their_busy_timeout() {
+    let rig = Rig::for_sqlite(1).await;
+    // Each would otherwise wait for longer than the test does.
+    let open = async || rig.open("shop?timeout=600").await;
+    let (mut first, mut second, mut third) = (open().await, open().await, open().await);
+    first.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    let hold = Hold { limit: Some(1), ..Hold::before(Method::Put, "index/") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    first.send("INSERT INTO t VALUES (2);").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    second.send("PRAGMA busy_timeout=600000;\nINSERT INTO t VALUES (3);").await;
+    rig.store().set_faults(&outage()).await.unwrap();
+    await_storeless(&rig, true).await;
+    third.fails("PRAGMA busy_timeout=600000;\nINSERT INTO t VALUES (4);", BUSY).await;
+    assert_eq!(third.ok(ROWS).await, "1");
+    second.kill().await;
+    wait_until_lock_is_held(&rig, "shop", false).await;
+    open().await.fails("PRAGMA busy_timeout=600000;\nINSERT INTO t VALUES (4);", BUSY).await;
+
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    rig.store().release(hold).await.unwrap();
+    first.answer().await.unwrap();
+    eventually("it writes", async || third.run("INSERT INTO t VALUES (5);").await.is_ok()).await;
+    assert_eq!(first.ok(ROWS).await, "1 2 5");
 }
 
 #[tokio::test]

@@ -55,6 +55,8 @@ pub struct Database {
     pen: Option<Pen>,
     /// The pen's last commit, if SQLite was told that it had failed.
     in_doubt: Option<Lsn>,
+    /// Its last try to write has found another writer in its way, while the store is down.
+    is_behind_outage: bool,
     /// SQLite trusts its cache while the version in the header stays the same, but two histories
     /// can have the same version. So SQLite is shown a false one whenever its cache may be wrong.
     pub is_cache_stale: bool,
@@ -89,6 +91,7 @@ impl Database {
             refused_at: None,
             is_cache_stale: false,
             in_doubt: None,
+            is_behind_outage: false,
             is_schema_in_doubt: false,
         };
         Box::pin(database.take_spare_cache(&process.spare_caches, marks)).await;
@@ -101,8 +104,8 @@ impl Database {
             Box::pin(self.follow_restore()).await?;
         }
         self.link.keep_fresh().await;
-        // The commit in doubt would have to be saved first.
-        if self.in_doubt.is_some() {
+        // Either commit would have to be saved first.
+        if self.in_doubt.is_some() || self.is_behind_outage && intent == Intent::Write {
             self.check_store().await?;
         }
         match intent {

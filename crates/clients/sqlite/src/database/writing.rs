@@ -43,7 +43,10 @@ impl Database {
             if self.in_doubt.is_some() {
                 self.put_down_pen().await?;
             }
-            let marks = self.lock.acquire(PATIENCE).await?.ok_or(Failure::Locked)?;
+            let Some(marks) = self.lock.acquire(PATIENCE).await? else {
+                // Its holder may be waiting for the store.
+                return self.check_store().await.and(Err(Failure::Locked));
+            };
             let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
             if marks.durable != marks.ingested {
                 self.check_store().await?;
@@ -54,6 +57,7 @@ impl Database {
             self.pick_up_pen(marks).await
         };
         let outcome = begin.await;
+        self.is_behind_outage = outcome == Err(Failure::Storeless);
         if outcome.is_err() {
             self.lock.release().await;
         }

@@ -17,7 +17,8 @@ use super::pragma::Pragma;
 use super::schema::Schema;
 use super::schema_check::{self, Disguise};
 use super::{
-    authorizer, guard_connection, host, locking_mode, pragma, statement_hook, super_journal,
+    authorizer, busy_wait, guard_connection, host, locking_mode, pragma, statement_hook,
+    super_journal,
 };
 use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
@@ -394,7 +395,11 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         let intent = if will_write { Intent::Write } else { Intent::Unknown };
         let mut is_hopeless = false;
         let code = with(file, SQLITE_IOERR_LOCK, |connection| {
-            connection.lock(lock_of(level), intent)?;
+            let locked = connection.lock(lock_of(level), intent);
+            if locked == Err(Failure::Storeless) {
+                busy_wait::cut_short();
+            }
+            locked?;
             if is_last_chance {
                 connection
                     .renew_lock()

@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 mod authorizer;
+mod busy_wait;
 mod discarded_journal;
 mod file;
 mod guard;
@@ -120,12 +121,13 @@ unsafe fn register(library: Library, api: *const sqlite3_api_routines) -> Option
         process::forget_at_fork()?;
         unparsed_uri::refuse_from_now_on(library, api)?;
         let default = find(null());
-        // The clock, randomness, sleep and the loading of libraries stay the default's.
+        // The clock, randomness and the loading of libraries stay the default's.
         let mut base = *default.as_ref()?;
         base.zName = VFS_NAME.as_ptr();
         base.szOsFile = base.szOsFile.max(size_of::<file::File>() as c_int);
         base.xOpen = Some(instance!(open, library));
         base.xDelete = Some(delete);
+        base.xSleep = Some(busy_wait::sleep);
         base.xAccess = Some(access);
         base.xFullPathname = Some(full_pathname);
         let code = register(Box::into_raw(Box::new(Vfs { base, default })).cast(), 0);
