@@ -11,12 +11,19 @@ import statistics
 import large
 import small
 import tenants
+import web
 import writers
 from cluster import start_cluster
 
 # A job yields titles and figures. One that takes a database's URI runs on the plain file too.
-ON_BOTH = {"small": small.run, "writers": writers.run, "large": large.run}
-ON_CLUSTER = {"cold": tenants.cold_lookups, "drop": tenants.dropped_data, "many": tenants.many_databases}
+ON_BOTH = {"small": small.run, "writers": writers.run, "large": large.run, "django": web.pages}
+ON_CLUSTER = {
+    "cold": tenants.cold_lookups,
+    "warm": web.warm_query,
+    "drop": tenants.dropped_data,
+    "many": tenants.many_databases,
+    "outage": web.outage,
+}
 
 
 def cell(figures):
@@ -32,6 +39,7 @@ parser.add_argument("--jobs", nargs="+", choices=[*ON_BOTH, *ON_CLUSTER], defaul
 parser.add_argument("--runs", type=int, default=3)
 parser.add_argument("--megabytes", type=int, default=1000, help="the size of the large databases")
 parser.add_argument("--latency-ms", type=float, default=20, help="the delay of the store")
+parser.add_argument("--round-trip-ms", type=float, default=0, help="a delay between SQLite and the server")
 options = parser.parse_args()
 
 print("| Job | Plain file | Tenant |\n|---|---|---|")

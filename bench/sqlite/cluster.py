@@ -8,6 +8,8 @@ import tempfile
 import time
 import urllib.request
 
+from slow_link import slow_link
+
 ANY_PORT = "127.0.0.1:0"
 
 
@@ -37,6 +39,7 @@ def start_cluster(options):
 class Cluster:
     def __init__(self, options, cleanup):
         self.binary, self.megabytes, self.cleanup = f"{options.built}/tidewell", options.megabytes, cleanup
+        self.extension = f"{options.built}/libtidewell_sqlite"
         self.directory = cleanup.enter_context(tempfile.TemporaryDirectory())
         self.environment = {
             "AWS_ACCESS_KEY_ID": "server",
@@ -51,12 +54,16 @@ class Cluster:
         self.controller, self.url = self.start("controller", "")
         self.environment["TIDEWELL_URL"] = self.url
         flags = f"--id 0 --controller {self.url} --store s3://tidewell --http-listen {ANY_PORT}"
-        self.start("server", f"{flags} --memory-mb 4000 --shared-cores")
+        listen = ANY_PORT
+        if options.round_trip_ms:
+            listen, advertised = slow_link(cleanup, options.round_trip_ms)
+            flags += f" --advertise {advertised}"
+        self.start("server", f"{flags} --memory-mb 4000 --shared-cores", listen)
         while not self.command("node list"):
             time.sleep(0.1)
 
-    def start(self, role, flags):
-        line = [self.binary, role, "--dir", f"{self.directory}/{role}", "--listen", ANY_PORT, *flags.split()]
+    def start(self, role, flags, listen=ANY_PORT):
+        line = [self.binary, role, "--dir", f"{self.directory}/{role}", "--listen", listen, *flags.split()]
         with open(f"{self.directory}/{role}.log", "w+") as log:
             process = subprocess.Popen(line, env=self.environment, stdout=subprocess.PIPE, stderr=log, text=True)
             self.cleanup.enter_context(process)
@@ -76,7 +83,16 @@ class Cluster:
     def tenant(self, name):
         return f"file:{name}?vfs=tidewell&url={self.url}"
 
-    def puts(self):
+    def ask_store(self, path: str, **request) -> bytes:
         without_proxy = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with without_proxy.open(f"{self.store_url}/_emulator/stats") as stats:
-            return json.load(stats)["clients"]["server"]["puts"]
+        headers = {"content-type": "application/json"}
+        asked = urllib.request.Request(f"{self.store_url}/_emulator/{path}", headers=headers, **request)
+        with without_proxy.open(asked) as answer:
+            return answer.read()
+
+    def puts(self):
+        return json.loads(self.ask_store("stats"))["clients"]["server"]["puts"]
+
+    def set_store_down(self, is_down: bool) -> None:
+        faults = json.loads(self.ask_store("faults")) | {"down": is_down}
+        self.ask_store("faults", method="PUT", data=json.dumps(faults).encode())
