@@ -32,7 +32,7 @@ and a *kept page* is a cached one.
 - [A commit costs only what changed](chunked-index.md), and
   [a small one takes one PUT](inline-layers.md)
 - [Entries carry exact times](exact-times.md)
-- [Branches and restores copy nothing](branches.md)
+- [Branches and restores copy nothing](branches.md), and [resets and expiry](branches-in-daily-use.md)
 - [Backup and restore](backup-and-restore.md), and [how those tools are fenced](fencing-the-tools.md)
 - [Where a restored cluster's names begin](where-a-restored-cluster-begins.md), and
   [why its keys end in its id](eras.md)
@@ -100,7 +100,8 @@ and a *kept page* is a cached one.
 - [Requests whose cost the client chooses](slow-inputs.md)
 - [A writer's choice of LSNs cannot erase history](writers-positions.md)
 - [Access control](access-control.md)
-- [Limits and usage for each tenant](limits-and-usage.md)
+- [Limits and usage for each tenant](limits-and-usage.md), and [why the limit on size is soft](soft-limits.md)
+- [Slow reads and moves leave a record](saying-what-happened.md)
 - [Every message has a CRC](message-checksums.md)
 
 ## The cluster

@@ -449,7 +449,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A stop gave up on a flush that was progressing](a-stop-gives-up-on-a-slow-link.md)
 - [A stopping server acknowledged appends and dropped them](a-stopping-server-acknowledges-appends.md)
 - [A sweep succeeded although it could delete nothing](a-sweep-succeeded-without-deleting.md)
-- [A tenant that has moved takes new appends beyond its limit](a-moved-tenant-is-not-full-at-its-limit.md) (open)
+- [A tenant that has moved takes new appends beyond its limit](a-moved-tenant-is-not-full-at-its-limit.md)
 - [A time without a zone was silently taken for UTC](time-without-a-zone-was-utc.md)
 - [A token from before an upgrade reached the next tenant](a-token-from-before-an-upgrade-reached-the-next-tenant.md)
 - [A transaction that began with idle DDL was busy despite its busy_timeout](sqlite-idle-ddl-defeated-the-busy-timeout.md)
@@ -603,7 +603,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server with a slow clock kept expired keys](a-slow-clock-kept-expired-keys.md)
 - [A server's removal during an outage stopped its tenants' appends](a-removal-in-an-outage-stopped-appends.md)
 - [A slow disk has reads and appends refused](a-slow-disk-has-requests-refused.md)
-- [A smaller successor refused acknowledged log](a-smaller-successor-refused-acknowledged-log.md) (partly open)
+- [A smaller successor refused acknowledged log](a-smaller-successor-refused-acknowledged-log.md)
 - [A stall that all servers shared hid a server's own, and prolonged its verdict](a-shared-stall-hid-a-servers-own.md)
 - [A standby passed its share of the link](a-standby-passed-its-share-of-the-link.md)
 - [A stopping server's refusal outlasted its restart](a-stopping-servers-refusal-outlasted-it.md)
@@ -631,7 +631,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [MinIO kept the unfinished uploads of a purged tenant](minio-kept-a-purged-tenants-parts.md)
 - [Old records let a planned move skip the owner's flush](old-records-let-a-move-skip-its-flush.md)
 - [One session's bad token shut the other sessions out](one-sessions-token-shut-others-out.md)
-- [Purged pages stay in a branch's layers](purged-pages-stay-in-a-branch.md) (open)
+- [Purged pages stay in a branch's layers](purged-pages-stay-in-a-branch.md)
 - [Restored records brought old drains back, and lost ones ended drains](old-records-changed-the-drains.md)
 - [SQLite gave an I/O error for a commit that had not happened](sqlite-gave-io-errors-for-busy-and-full.md) (partly open)
 - [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md)

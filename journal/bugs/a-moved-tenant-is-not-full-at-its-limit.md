@@ -1,7 +1,5 @@
 # A tenant that has moved takes new appends beyond its limit
 
-This bug is open.
-
 ## Who found it
 
 An independent test of the engine at high rates, by a model.
@@ -13,14 +11,14 @@ MB, and it then took new appends up to 46 MB.
 
 ## The cause
 
-`SizeLimit::new` treats all the room at the attach as log that an earlier owner may have
+`SizeLimit::new` treated all the room at the attach as log that an earlier owner may have
 acknowledged, up to `--max-undurable-mb`.
 
-## What a fix needs
+## The fix
 
-No fix has been tried. The index would have to record that its owner made a last flush. After a
-crash, resent log cannot be told from new, so each index would have to promise less.
+[An index promises only the WAL that is not durable](../soft-limits.md), and images no longer count.
 
 ## The test
 
-`testing/known-issues/moved_tenant_is_not_full_at_its_limit.py` is expected to fail.
+`images_do_not_fill_a_tenant_and_a_successor_inherits_no_room_that_has_been_used`. The script that found the bug filled its tenant by images, which
+no longer happens, so it is gone.
