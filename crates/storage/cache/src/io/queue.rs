@@ -71,12 +71,9 @@ impl Class {
 
     /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
-        // Readers wait for deep reads, so those get their whole share at once. So do lookups, since a job
-        // waits for each, and they are too small to hold a reader up.
-        match self {
-            Class::Deep => return self.share_bytes(reads),
-            Class::Lookup => return LARGEST_PIECE_BYTES,
-            _ => {}
+        // Readers wait for deep reads, so those get their whole share at once.
+        if matches!(self, Class::Deep) {
+            return self.share_bytes(reads);
         }
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
         self.share_bytes(reads).min(wanted_bytes as usize)
