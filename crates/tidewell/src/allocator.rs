@@ -65,8 +65,8 @@ unsafe impl GlobalAlloc for Charging {
 /// But they round memory up to megabytes, which a small budget cannot afford.
 const HUGE_PAGES_FROM_MB: u32 = 5000;
 
-/// The heap, for a server's reclaimer. The number in these names is `MALLCTL_ARENAS_ALL`.
-pub const HEAP: Heap = Heap { free_bytes, trim: || control::<()>(c"arena.4096.purge", None) };
+/// The heap, for a server's reclaimer.
+pub const HEAP: Heap = Heap { free_bytes, trim };
 
 /// Sets up a server that may use this much memory. From now on only [`HEAP`] gives any back.
 pub fn fit_to(memory_mb: u32) {
@@ -92,6 +92,16 @@ pub fn do_without_huge_pages() {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
+/// A trim splits huge pages, and the small blocks include what every read looks at. So their arena is
+/// left alone while it has little of the free memory.
+fn trim() {
+    let all_bytes = free_bytes();
+    let small_bytes = control::<usize>(c"stats.arenas.0.pdirty", None) * rustix::param::page_size();
+    let is_much = small_bytes as u64 > all_bytes / 3;
+    control::<()>(if is_much { c"arena.4096.purge" } else { c"arena.1.purge" }, None);
+}
+
+/// The number in the name is `MALLCTL_ARENAS_ALL`.
 fn free_bytes() -> u64 {
     control(c"epoch", Some(1_u64));
     (control::<usize>(c"stats.arenas.4096.pdirty", None) * rustix::param::page_size()) as u64

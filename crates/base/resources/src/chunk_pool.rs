@@ -4,8 +4,9 @@
 //! frees nothing that the log could use. A chunk that has been used also stays mapped, so taking one
 //! costs no page fault.
 //!
-//! Giving a chunk back to the system breaks up its huge page. So the lowest free chunk is used first and
-//! the highest is given back first, which keeps the holes together.
+//! Giving a chunk back to the system splits its huge page. So the lowest free chunk is used first and
+//! the highest is given back first, which keeps the holes together. A large pool also moves its holes
+//! upwards, and has the system join the pages that they leave: see `journal/what-upkeep-wasted.md`.
 //!
 //! Every tenant's appends take the pool's lock, so no memory is touched while that lock is held. The
 //! pool maps its own addresses, because the allocator would clear a reused slab at once.
@@ -46,6 +47,8 @@ struct Free {
     cold: BTreeSet<usize>,
     /// The last of those to have been given back again.
     repeated: usize,
+    /// The huge pages that have had holes since they were last joined.
+    split: BTreeSet<usize>,
     mappings: Vec<Range<usize>>,
     /// The part of the mappings that has been cut into chunks.
     mapped_bytes: usize,
@@ -108,10 +111,38 @@ impl ChunkPool {
         if slab_bytes > self.free::<CHUNK_BYTES>().mapped_bytes {
             self.give_back::<SLAB_BYTES>(self.give_back::<CHUNK_BYTES>(excess_bytes));
             self.warm_up::<SLAB_BYTES>(lacking_bytes);
+            if excess_bytes == 0 && !PROCESS_MEMORY.is_short() {
+                self.join_huge_page();
+            }
         } else {
             self.give_back::<CHUNK_BYTES>(self.give_back::<SLAB_BYTES>(excess_bytes));
             self.warm_up::<CHUNK_BYTES>(lacking_bytes);
         }
+    }
+
+    /// The address from which slabs are better emptied than others, since their memory can then fill holes.
+    pub(crate) fn lowest_split_page(&self) -> Option<usize> {
+        self.free::<SLAB_BYTES>().split.first().copied()
+    }
+
+    /// Fills the holes of the lowest split page in exchange for free slabs above it, if there are enough.
+    fn join_huge_page(&self) {
+        let mut free = self.free::<SLAB_BYTES>();
+        let Some(page) = free.split.first().map(|&start| start..start + HUGE_PAGE_BYTES) else {
+            return;
+        };
+        let holes = Vec::from_iter(free.cold.range(page.clone()).copied());
+        if free.warm.range(page.end..).take(holes.len()).count() < holes.len() {
+            return;
+        }
+        holes.iter().for_each(|hole| _ = free.cold.remove(hole));
+        drop(free);
+        self.give_back::<SLAB_BYTES>(holes.len() * SLAB_BYTES);
+        let filled =
+            holes.into_iter().map(|address| Chunk::<SLAB_BYTES> { address, pool: self.clone() });
+        filled.for_each(|mut chunk| chunk.fill(1));
+        collapse(page.clone());
+        self.free::<SLAB_BYTES>().split.remove(&page.start);
     }
 
     fn warm_up<const BYTES: usize>(&self, bytes: usize) {
@@ -131,7 +162,12 @@ impl ChunkPool {
         for run in addresses.chunk_by(|low, high| low + BYTES == *high) {
             advise(run[0]..run[0] + run.len() * BYTES, Advice::LinuxDontNeed);
         }
-        self.free::<BYTES>().cold.extend(addresses);
+        let mut free = self.free::<BYTES>();
+        // A small server has no huge pages, and a simulation must not depend on addresses.
+        if free.mapped_bytes > 16 * LARGEST_GROWTH_BYTES {
+            free.split.extend(addresses.iter().map(|address| address & !(HUGE_PAGE_BYTES - 1)));
+        }
+        free.cold.extend(addresses);
         bytes.saturating_sub(count * BYTES)
     }
 }
@@ -171,6 +207,16 @@ fn map(bytes: usize) -> Range<usize> {
 fn advise(chunks: Range<usize>, advice: Advice) {
     // SAFETY: they are whole pages that nothing else refers to, and at most they become zeros.
     let _ = unsafe { madvise(with_exposed_provenance_mut(chunks.start), chunks.len(), advice) };
+}
+
+/// Linux has been able to since 6.1. Accesses to the page wait while it is copied, for about 0.3 ms.
+#[expect(unsafe_code, reason = "no library wraps this advice")]
+fn collapse(page: Range<usize>) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this changes the contents of no memory.
+    unsafe {
+        libc::madvise(with_exposed_provenance_mut(page.start), page.len(), libc::MADV_COLLAPSE)
+    };
 }
 
 impl Drop for Free {
@@ -251,6 +297,27 @@ mod tests {
         assert_eq!(spare_bytes(6, 6), (512, 1024));
         assert_eq!(spare_bytes(0, 5), (256, 1024));
         assert_eq!(spare_bytes(0, 1), (0, 256));
+    }
+
+    #[test]
+    fn a_large_pool_exchanges_scattered_holes_for_free_slabs_above_them() {
+        let pool = ChunkPool::default();
+        let count = 17 * LARGEST_GROWTH_BYTES / SLAB_BYTES;
+        let mut slabs = Vec::from_iter((0..count).map(|_| pool.take_sized::<SLAB_BYTES>()));
+        slabs.sort_by_key(Chunk::address);
+        // The first mappings are smaller than a huge page, and lie at one end.
+        let top = Vec::from_iter(slabs.drain(2048..2048 + 16));
+        let mut low = Vec::from_iter(slabs.drain(1024..1024 + 128));
+        low.retain(|slab| !slab.address().is_multiple_of(HUGE_PAGE_BYTES));
+        low.iter_mut().for_each(|slab| slab[0] = 7);
+        pool.keep_spare(0, 0);
+        assert_eq!(pool.free::<SLAB_BYTES>().split.len(), 16);
+        drop(top);
+        (0..100).for_each(|_| pool.keep_spare(0, u64::MAX));
+        assert_eq!(pool.free::<SLAB_BYTES>().split.len(), 2);
+        assert!(pool.lowest_split_page() > low.last().map(Chunk::address));
+        assert_eq!(pool.spare_bytes(), 16 * SLAB_BYTES as u64);
+        assert!(low.iter().all(|slab| slab[0] == 7));
     }
 
     /// Bit 63 of an entry in `pagemap` says whether that page is in memory.

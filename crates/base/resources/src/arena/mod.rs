@@ -293,7 +293,10 @@ impl Shared {
 
     fn plan(&self) {
         self.empty_caches();
-        self.classes.iter().for_each(|state| self.change(state, state.slabs.lock(), Slabs::plan));
+        let lowest_split_page = self.chunks.lowest_split_page();
+        for state in &self.classes {
+            self.change(state, state.slabs.lock(), |slabs| slabs.plan(lowest_split_page));
+        }
         self.has_strays.store(true, Relaxed);
     }
 

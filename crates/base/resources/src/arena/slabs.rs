@@ -1,6 +1,6 @@
 //! The slabs of one size class, and which of their slots are free.
 //!
-//! The books are kept apart from the slots, which are cold. No choice depends on an address.
+//! The books are kept apart from the slots, which are cold. In a small pool, no choice depends on an address.
 //!
 //! A slab that has free slots is *open* or *draining*, and slots are taken from the open ones. A slab
 //! is removed as soon as it is empty.
@@ -129,14 +129,18 @@ impl Slabs {
         }
     }
 
-    /// Lets the emptiest slabs drain, as many as the others have room for.
-    pub fn plan(&mut self) {
+    /// Lets as many slabs drain as the others have room for: the highest of those above `lowest_split_page`,
+    /// and then the emptiest.
+    pub fn plan(&mut self, lowest_split_page: Option<usize>) {
         let count = self.census().unplanned;
         if count == 0 {
             return;
         }
-        let with_room = |&key: &u32| (self.slabs[key as usize].free_slots, key);
-        let mut open = Vec::from_iter(self.open.iter().map(with_room));
+        let mut open = Vec::from_iter(self.open.iter().map(|&key| {
+            let Slab { memory, free_slots, .. } = &self.slabs[key as usize];
+            let height = lowest_split_page.and_then(|it| memory.slots_address().checked_sub(it));
+            ((height, *free_slots), key)
+        }));
         open.sort_unstable();
         for &(_, key) in open.iter().rev().take(count) {
             self.slabs[key as usize].set_draining(true);
