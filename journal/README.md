@@ -82,6 +82,7 @@ and a *kept page* is a cached one.
 - [Memory is charged before it is allocated](charging-memory.md)
 - [The heap is reused](reusing-the-heap.md)
 - [Fewer misses](fewer-misses.md) accounts for the soak's memory, and gives the roofline of eviction.
+- [What upkeep wasted](what-upkeep-wasted.md): image jobs that lost their input, and split huge pages.
 - [Who gets the memory](dividing-memory.md), and
   [how writers share it in an outage](sharing-the-log.md)
 - [What the disk keeps](cache-policy.md)
