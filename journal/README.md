@@ -50,6 +50,7 @@ and a *kept page* is a cached one.
 - [New layers are audited before their commit](auditing-new-layers.md)
 - [Images are made on demand](images-on-demand.md), and [why they came late](late-images.md)
 - [The WAL pays for images](paying-for-images.md), so uploads do not grow with the tenant
+- [The real size](real-size.md): forged tenants, scattered hot sets, cold reads and jobs in parts
 - [Recovering from an overload](recovering-from-overload.md)
 - [The processor's cost of writing](cost-of-writing.md)
 - [Passes over the WAL](passes-over-the-wal.md)

@@ -1,0 +1,91 @@
+# The real size
+
+## The problem
+
+A real server has 2 TB of disk and 200 TB of history, and every test so far had tens of GB. A prototype that forged
+indexes showed that the index holds at that size, and that five other things do not:
+
+1. A hot set of two thirds of the disk, spread over a tenant of 100 times the disk, sent 62% of its reads to the store for good.
+2. A cold read under eleven deltas fetched nine block indexes of 1.2 MB each.
+3. A standby downloaded the whole index after every commit: 90 MB in 30 s for a tenant of 1 TB.
+4. Placement called an idle server with 197 TB of history 98% loaded.
+5. A job was one thread at 53 MB/s, so images of 1 TB took five hours.
+
+[The WAL pays for images](paying-for-images.md) covers the sixth, which was the bytes that images wrote.
+
+## Forged tenants
+
+The emulator stores a forged tenant's index, and computes any range of a layer when it is asked for. The encoder is written
+from `docs/formats.md`, and shares nothing with the server's.
+
+- **All entries of a run have one size,** because page numbers begin at 2^28 and LSNs at 2^42. So the sizes of three million
+  layers are arithmetic, and the indexes of 200 TB are written in 11 s.
+- **A page is a function of its number of changes.** The prototype's images did not agree with the deltas beneath them, so
+  thinning the past would have changed answers. Now the nth change of a page rewrites slot n modulo 45, and any image
+  takes 45 steps.
+- **First LSNs are scattered.** The prototype gave all entries of a run one LSN, which a packed block index stores in no bits.
+- **The top has two deltas of each size.** With three, as first built, any six neighbours were a run that the planner merges,
+  so the first deep moment would have begun a merge of 89 GB that no real owner leaves undone.
+- **Forged layers are ordinary entries of the emulator's map,** at 250 bytes each. That costs 750 MB for a full server, and
+  gave listings and deletions with no code.
+
+The load tool's WAL goes on from the forged history, and its model begins each page with the forged bytes.
+
+## A scattered hot set
+
+| Option | Verdict |
+|---|---|
+| A disk cache of single blocks | Not built. A miss would still read a block of every delta, and need 16 GB of block indexes for 1 TB. |
+| Smaller extents | Not built. One page in 500 is hot, so even 256 KB would waste 98% of the disk. |
+| Spill whatever lies in the range of LSNs that was read remotely | Not built. One remote read would have every base of the tenant spilled. |
+| **Mark a base that came from the store, and spill it at its eviction** | Built. A miss is one read, and needs no block index. |
+
+`tests/tenant/scattered.rs` reads 512 pages of a tenant of 50 MB in rounds, with a disk of 16 MB and a cache of 1 MB.
+Of the first round 431 reads need the store, and of the next four none.
+
+That was not enough under WAL. The tails of a large tenant outgrow the memory long before its WAL pays for images, and a page
+that loses its tail loses the place of its base too. So a tail that is shed above a spilled base is now spilled, with a
+link to that base. The test then appends 1.5 KB to each page before each round:
+
+| Round | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Reads that need the store, with tails spilled | 0 | 174 | 344 | 401 | 442 |
+| The same, and a load of tails leaves spilled pages alone | 0 | 0 | 45 | 36 | 0 |
+
+**The wrong guess** was that nothing else would touch a spilled page. A load of tails put the page's older records beneath
+it, and so replaced its one local read by one of the store. The 81 reads that remain follow the eviction of an extent.
+
+A segment of the spill log began at 1 MiB, so only sixteen tenants could have one open. It now begins at eight records, and doubles.
+
+## Block indexes of cold reads
+
+A block index is one frame with one checksum, so no part of it can be read alone.
+
+| Option | Verdict |
+|---|---|
+| A partitioned block index | Not built. It changes the format, and adds a third round trip to a p99 that has 300 ms. |
+| Prefetch all block indexes of the top | Not built. It does nothing for a new owner, or for history. |
+| **End a merge's layers at 16,384 entries, and not at 131,072** | Built. A block index has 150 KB, and not 1.2 MB. |
+
+The index of the tenant of 1 TB grows from 39 to 49 MB in memory. Flushes keep the old limit, since their layers are few and
+local. Layers that earlier versions merged keep their large block indexes until they are merged again.
+
+A merge also consulted the block indexes beneath each of its pages, to find long chains. Under scattered records that is all of
+them, or 16 GB for a merge of 400 MB. A turn now loads no more of them than the merge has input.
+
+## Jobs in parts
+
+A part is the ordinary job, begun at one page and ended before another, on a task of its own. Each has its own audit, and the
+job's audit accepts only parts that meet exactly. Parts of images begin where an old layer does, so sharing works as before.
+
+**A job still loses its work when the owner changes.** The next owner's sweep removes uploads that no index names, and an
+index can name neither half a run of images nor half a merge. Keeping them needs a new kind of reference in the root, and a
+change to the model of the index. The runners of `compact/beside.rs` and `compact/inline_run.rs` are still separate too.
+
+## Chunks and placement
+
+A server keeps the stored bytes of a followed index's chunks, and not the decoded ones. Those are a fifth of the size and pin no
+layer, so the attach can use them too. Each poll still decodes the whole index.
+
+Placement counts the zones of the heat map in place of a hundredth of history. That overstates a scattered hot set, whose
+zones count as 8 MiB each. The prices of an extra read and of compaction are estimates.
