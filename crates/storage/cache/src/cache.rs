@@ -214,7 +214,7 @@ impl LayerCache {
             return Ok(Sourced { value, waited_on_store: false });
         }
         let _counted = self.fetcher.join_stampede(layer, Place::Table);
-        let load = || self.clone().load_table(layer.clone(), Priority::Reader, |_| {});
+        let load = || self.clone().load_table(layer.clone(), Priority::Reader, true, |_| {});
         let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
         let runtime = if is_large { self.background.clone() } else { Handle::current() };
         self.metrics.table_misses.inc();
@@ -234,7 +234,7 @@ impl LayerCache {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
     ) -> Result<Arc<CachedIndex>, Error> {
-        Ok(self.clone().load_table(layer.clone(), Priority::Background, |_| {}).await?.value)
+        Ok(self.clone().load_table(layer.clone(), Priority::Background, false, |_| {}).await?.value)
     }
 
     /// Consecutive blocks, for background work. What the cache holds does not change, so this
@@ -499,11 +499,13 @@ impl LayerCache {
         registry.register("damaged_cache_items", help, self.memory.damaged_items());
     }
 
-    /// If the layer is so small that it is read whole, `see_whole` is shown its bytes.
+    /// If the layer is so small that it is read whole, `see_whole` is shown its bytes. The load `is_flight` if it
+    /// runs apart from its readers, in `table_loads`.
     async fn load_table(
         self: Arc<Self>,
         layer: Arc<Layer>,
         priority: Priority,
+        is_flight: bool,
         see_whole: impl FnOnce(&[u8]),
     ) -> Result<Sourced<Arc<CachedIndex>>, Error> {
         if let Some(value) = self.table_cached(&layer) {
@@ -519,7 +521,15 @@ impl LayerCache {
             self.read_checked(&layer, start..tail.end, priority, check).await?;
         let (id, framed) = (layer.id, tail_of(&bytes));
         let decode = move || Table::decode(id, tail.start, &framed);
-        let table = self.decodes.run(&layer.object.namespace.tenant, plain_bytes, decode).await?;
+        let abandoned = async {
+            if is_flight {
+                self.table_loads.abandoned(&id).await
+            } else {
+                std::future::pending().await
+            }
+        };
+        let tenant = &layer.object.namespace.tenant;
+        let table = self.decodes.run(tenant, plain_bytes, abandoned, decode).await?;
         let Ok(table) = table else {
             // No checksum covers the footer's version, so this copy alone may be damaged.
             let decode = |bytes: &Bytes| Table::decode(id, tail.start, bytes);

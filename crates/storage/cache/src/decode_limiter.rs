@@ -48,17 +48,24 @@ impl DecodeLimiter {
     }
 
     /// Runs `decode`, for a table of `plain_bytes`, once the tenant's allowance has room for it.
+    ///
+    /// It gives up if it has to queue and is `abandoned`, since no reader's loan covers its bytes any more.
     pub async fn run<T: Send + 'static>(
         &self,
         tenant: &TenantName,
         plain_bytes: usize,
+        abandoned: impl Future<Output = ()>,
         decode: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Error> {
         if plain_bytes <= UNLIMITED_BYTES {
             return Ok(decode());
         }
         let allowance = self.allowance_of(tenant);
-        let _share = allowance.acquire_many(plain_bytes.min(LARGE_BYTES) as u32).await;
+        let _share = tokio::select! {
+            biased;
+            share = allowance.acquire_many(plain_bytes.min(LARGE_BYTES) as u32) => share,
+            () = abandoned => return Err(Error::interrupted()),
+        };
         let turn = match plain_bytes > ORDINARY_BYTES {
             true => self.oversized_turn.clone().acquire_owned().await.ok(),
             false => None,
@@ -100,12 +107,13 @@ mod tests {
     async fn an_oversized_table_waits_for_that_of_another_tenant_and_an_ordinary_one_does_not() {
         let limiter = DecodeLimiter::new(Handle::current());
         let tenants = ["a", "b", "c"].map(|name| name.parse().unwrap());
-        let [mut first, mut second] =
-            [0, 1].map(|at| Box::pin(limiter.run(&tenants[at], ORDINARY_BYTES + 1, || ())));
+        let [mut first, mut second] = [0, 1].map(|at| {
+            Box::pin(limiter.run(&tenants[at], ORDINARY_BYTES + 1, std::future::pending(), || ()))
+        });
         assert!((&mut first).now_or_never().is_none());
         for _ in 0..10 {
             assert!((&mut second).now_or_never().is_none());
-            limiter.run(&tenants[2], ORDINARY_BYTES, || ()).await.unwrap();
+            limiter.run(&tenants[2], ORDINARY_BYTES, std::future::pending(), || ()).await.unwrap();
         }
         tokio::try_join!(first, second).unwrap();
     }
@@ -119,7 +127,9 @@ mod tests {
                 let (limiter, decoded) = (limiter.clone(), decoded.clone());
                 let decode = move || decoded.fetch_add(1, Relaxed);
                 let tenant = "burst".parse().unwrap();
-                tokio::spawn(async move { limiter.run(&tenant, plain_bytes, decode).await });
+                tokio::spawn(async move {
+                    limiter.run(&tenant, plain_bytes, std::future::pending(), decode).await
+                });
             }
             while let before @ ..40 = decoded.load(Relaxed) {
                 tokio::task::yield_now().await;

@@ -191,7 +191,8 @@ impl<'a> PageRead<'a> {
             self.builder.begin_with_zeros(at);
         }
         if is_wanted {
-            let is_spilled = self.stats.waited_on_store && self.reader.is_worth_spilling(self.page);
+            let is_spilled = self.stats.waited_on_store
+                && self.reader.is_worth_spilling(self.page, self.stats.files);
             self.offer(at, only_base)?;
             if is_spilled {
                 self.reader.spill_when_evicted(self.page, at);

@@ -19,7 +19,8 @@ impl LayerCache {
     ) -> Result<(Arc<CachedIndex>, Option<TimeWindow>), Error> {
         let mut times = None;
         let see_whole = |file: &[u8]| times = TimeWindow::check(layer.id, 0, file).ok();
-        let table = self.clone().load_table(layer.clone(), Priority::Background, see_whole).await?;
+        let table =
+            self.clone().load_table(layer.clone(), Priority::Background, false, see_whole).await?;
         Ok((table.value, times))
     }
 

@@ -1,6 +1,7 @@
 //! Merges concurrent requests for one thing into one task, which belongs to none of them.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -9,12 +10,17 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 use crate::error::Error;
 
 type Landing<V> = Shared<oneshot::Receiver<Result<V, Error>>>;
 
-pub struct SingleFlight<K, V>(Arc<Mutex<HashMap<K, Landing<V>>>>);
+/// Each of a flight's waiters has a receiver of this.
+type Waiters = watch::Sender<()>;
+type Flights<K, V> = HashMap<K, (Landing<V>, Waiters)>;
+
+pub struct SingleFlight<K, V>(Arc<Mutex<Flights<K, V>>>);
 
 impl<K, V> Default for SingleFlight<K, V> {
     fn default() -> Self {
@@ -33,6 +39,21 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Si
         self.0.lock().len()
     }
 
+    /// For the work of that flight: resolves once nobody waits for it. Later callers then start another.
+    pub async fn abandoned(&self, key: &K) {
+        let Some(waiters) = self.0.lock().get(key).map(|(_, waiters)| waiters.clone()) else {
+            return;
+        };
+        loop {
+            waiters.closed().await;
+            let mut flights = self.0.lock();
+            if waiters.is_closed() {
+                flights.remove(key);
+                return;
+            }
+        }
+    }
+
     /// Waits for the flight of `key`, first starting `work` on `runtime` if there is none.
     pub async fn join<Work>(
         &self,
@@ -44,18 +65,24 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Si
         Work: Future<Output = Result<V, Error>> + Send + 'static,
     {
         let mut starting = None;
-        let landing = (self.0.lock().entry(key.clone()))
-            .or_insert_with(|| {
-                let (sender, receiver) = oneshot::channel();
-                starting = Some(sender);
-                receiver.shared()
-            })
-            .clone();
-        if let Some(sender) = starting {
+        let (landing, _waiting) = {
+            let mut flights = self.0.lock();
+            let (landing, waiters) = flights.entry(key.clone()).or_insert_with(|| {
+                let ((sender, receiver), waiters) = (oneshot::channel(), Waiters::new(()));
+                starting = Some((sender, waiters.clone()));
+                (receiver.shared(), waiters)
+            });
+            (landing.clone(), waiters.subscribe())
+        };
+        if let Some((sender, waiters)) = starting {
             let (flights, work) = (self.0.clone(), work());
             runtime.spawn(async move {
                 let result = work.await;
-                flights.lock().remove(&key);
+                if let Entry::Occupied(flight) = flights.lock().entry(key)
+                    && flight.get().1.same_channel(&waiters)
+                {
+                    drop(flight.remove());
+                }
                 let _ = sender.send(result);
             });
         }

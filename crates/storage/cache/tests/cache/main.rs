@@ -3,6 +3,7 @@
 //! The clock is paused, and moves only when no task can run and the disk is idle. So a sleep is a
 //! barrier, and takes no time.
 
+mod abandoned;
 mod bundles;
 mod damage;
 mod full_disk;

@@ -153,13 +153,13 @@ impl Attachment {
 }
 
 impl Reader {
-    /// Whether a page that a read has had to fetch from the store is worth a place on the disk. Once that is
-    /// nearly full, only a page that is read again is, so that a scan displaces nothing.
-    pub fn is_worth_spilling(&self, page: PageNo) -> bool {
+    /// Whether a page for which a read has needed so many `files` and the store is worth a place on the disk.
+    /// Once that is nearly full, a page of one file must be read again, so that a scan of images displaces nothing.
+    pub fn is_worth_spilling(&self, page: PageNo, files: usize) -> bool {
         let cache = &self.context.cache;
         let limit_bytes = cache.disk_limit_bytes();
-        cache.disk_bytes() < limit_bytes / 4 * 3
-            || limit_bytes > 0 && self.pages.was_read_before(page)
+        let has_room = || cache.disk_bytes() < limit_bytes / 4 * 3;
+        limit_bytes > 0 && (files > 1 || has_room() || self.pages.was_read_before(page))
     }
 
     /// Has the base that a read has just given `page` as of `lsn` spilled at its eviction.

@@ -15,13 +15,23 @@ fn hot() -> impl Iterator<Item = u64> + Clone {
 }
 
 /// A tenant of 50 MB, on a new server with a disk of 16 MB and a cache of 1 MB.
-async fn on_a_small_server() -> (Server, Checked) {
+async fn on_a_small_server(has_deltas: bool) -> (Server, Checked) {
     let first = Server::new(Setup::manual().without_inline_layers().without_disk());
     let mut checked = Checked::create(&first, "t").await;
     for start in (0..PAGES).step_by(256) {
         checked.fill(start..start + 256).await;
     }
     checked.compact().await;
+    if has_deltas {
+        // Their tails are too large to be loaded.
+        let entries = Vec::from_iter((0..PAGES).map(|page| {
+            let mut data = vec![0; 1000];
+            checked.random.fill(&mut data);
+            vec![(PageNo(page), Change::Patch { offset: 0, data })]
+        }));
+        checked.append(entries).await;
+        checked.flush().await;
+    }
     let setup = Setup { disk_bytes: 16 << 20, ..first.setup.clone() };
     let server = first.neighbour_with(setup.with(|config| config.cache_memory_bytes = 1 << 20));
     let checked = checked.successor(&server).await;
@@ -44,7 +54,7 @@ async fn read_hot(server: &Server, checked: &mut Checked) -> usize {
 #[test]
 fn a_scattered_hot_set_ends_up_on_the_disk() {
     simulate(async {
-        let (server, mut checked) = on_a_small_server().await;
+        let (server, mut checked) = on_a_small_server(false).await;
         let mut remote = Vec::new();
         for _ in 0..5 {
             remote.push(read_hot(&server, &mut checked).await);
@@ -55,9 +65,26 @@ fn a_scattered_hot_set_ends_up_on_the_disk() {
 }
 
 #[test]
+fn a_page_that_took_several_layers_is_spilled_at_its_first_read_although_the_disk_is_full() {
+    simulate(async {
+        let (server, mut checked) = on_a_small_server(true).await;
+        let mut neighbour = Checked::create(&server, "neighbour").await;
+        for start in (0..1792).step_by(64) {
+            neighbour.fill(start..start + 64).await;
+            neighbour.flush().await;
+        }
+        settle().await;
+        assert!(server.host.usage().disk_bytes > 12 << 20);
+        let remote = [read_hot(&server, &mut checked).await, read_hot(&server, &mut checked).await];
+        println!("{remote:?}");
+        assert!(remote[1] <= remote[0] / 4, "{remote:?}");
+    });
+}
+
+#[test]
 fn a_scattered_hot_set_stays_on_the_disk_while_its_tails_are_shed() {
     simulate(async {
-        let (server, mut checked) = on_a_small_server().await;
+        let (server, mut checked) = on_a_small_server(false).await;
         for _ in 0..3 {
             read_hot(&server, &mut checked).await;
         }
