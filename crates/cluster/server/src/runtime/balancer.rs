@@ -32,7 +32,7 @@ const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// The turns of a thread that never sleeps take at least this share of its time. The rest goes to polling.
 const SATURATED: f32 = 0.9;
 /// A move away from a full thread must lower the greater demand by this share, or chance would keep
-/// connections moving. One that needs less than this of a thread is light.
+/// connections moving.
 const MARGIN: f32 = 0.1;
 
 /// How tightly the connections of one kind of thread are packed.
@@ -42,12 +42,17 @@ pub struct Packing {
     round: Duration,
     /// The share of a thread's time that its connections may need.
     capacity: f32,
+    /// A connection with a lower demand is light.
+    light: f32,
 }
 
 impl Packing {
-    pub const READS: Packing = Packing { round: Duration::from_micros(150), capacity: 1.0 };
+    pub const READS: Packing =
+        Packing { round: Duration::from_micros(150), capacity: 1.0, light: 0.1 };
     /// An append costs the same in a fuller turn, so a thread for WAL needs time to spare for bursts.
-    pub const LOG: Packing = Packing { round: Duration::from_millis(1), capacity: 0.75 };
+    /// Appends can wait among busy ones, so only connections too many to spread again quickly are light.
+    pub const LOG: Packing =
+        Packing { round: Duration::from_millis(1), capacity: 0.75, light: 0.01 };
 
     /// A thread that never sleeps builds up this [backlog](State::backlog) in 67 rounds, or sooner if
     /// its turns are long.
@@ -144,7 +149,7 @@ impl ThreadLoad {
             Some((at, load, load.0.try_lock()?.demand.at(now).plus(1.0, moving)))
         };
         let all = all.enumerate();
-        let is_light = moving.time < MARGIN;
+        let is_light = moving.time < self.1.light;
         let limit = if is_light { 0.5 } else { 1.0 };
         let (at, other, _) = if own.most() > limit {
             let part = |it: &Demand| if own.time > limit { it.time } else { it.most() };
@@ -168,7 +173,7 @@ impl ThreadLoad {
 
     /// Returns the thread's demand, if it is time to compare that with the others'.
     fn count(&self, connection: &mut ConnectionLoad, turn: &TurnCost) -> Option<Demand> {
-        let (now, Packing { round, capacity }) = (turn.ended, self.1);
+        let (now, Packing { round, capacity, .. }) = (turn.ended, self.1);
         let interval = now.saturating_duration_since(connection.demand.as_of);
         let for_socket = (now - turn.began).saturating_sub(turn.work);
         let needed = turn.work + for_socket.mul_f32(interval.div_duration_f32(round).min(1.0));

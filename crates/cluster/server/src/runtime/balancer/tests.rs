@@ -171,6 +171,8 @@ fn connections_that_append_are_packed_with_time_to_spare_and_spread_when_they_ne
         assert_eq!((outcome.threads_in_use(), outcome.moves), (threads, 0), "{outcome:?}");
         assert!(outcome.p99_wait < Packing::LOG.round, "{outcome:?}");
     }
+    model.run(&[36_000; 8], SECOND);
+    assert_eq!(model.settle(&[2000; 8]).threads_in_use(), 1);
 }
 
 /// A move delays a connection's reads, and a calm one must not pay that for its neighbours' flood.
