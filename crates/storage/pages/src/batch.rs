@@ -20,8 +20,9 @@ use crate::span::{Base, HEADER_BYTES, Span};
 use crate::sync::MutexGuard;
 use crate::table::PageTable;
 
-/// A group holds its locks for about 4 µs.
-const GROUP_RECORDS: usize = 32;
+/// A group holds its locks for about 2 µs. A larger one gains little, and stops more reads if its
+/// thread loses the core.
+const GROUP_RECORDS: usize = 16;
 
 /// Versions that are ready to be inserted. Its records stay in the WAL that they were found in.
 #[derive(Default)]
@@ -116,7 +117,7 @@ impl PageTable {
             }
             self.prefetch_buckets(rest);
             // The tails of the next few changes are on their way while one is copied.
-            let ahead = changes.len().min(GROUP_RECORDS / 4);
+            let ahead = changes.len().min(GROUP_RECORDS / 2);
             for (at, change) in changes[..ahead].iter().enumerate() {
                 prefetch_tail(group.entry(at, change.page), change);
             }
@@ -160,7 +161,7 @@ impl PageTable {
     fn lock_group<'a>(&'a self, changes: &[Change], group: &mut Group<'a>) -> usize {
         // The places of the buckets that it holds, by a few bits of their addresses. One that was
         // displaced here cannot be locked again, and so ends the group.
-        let (mut places, mut memory_bytes) = ([u8::MAX; 8 * GROUP_RECORDS], 0);
+        let (mut places, mut memory_bytes) = ([u8::MAX; 16 * GROUP_RECORDS], 0);
         let mut addresses = [0; GROUP_RECORDS];
         for &Change { page, .. } in changes.iter().take(GROUP_RECORDS) {
             let bucket = self.bucket(LeafNo::of(page));
