@@ -20,8 +20,8 @@ use crate::span::Base;
 use crate::sync::Mutex;
 use crate::table::Owner;
 
-/// The hash table takes a thousandth of the memory.
-const MEMORY_BYTES_PER_BUCKET: u64 = 64 << 10;
+/// The hash table takes 0.4% of the memory. A leaf that shares its bucket is one load further away.
+const MEMORY_BYTES_PER_BUCKET: u64 = 16 << 10;
 /// What a leaf takes beside its entries: its place in a crowded bucket, and in its owner's B-tree.
 pub const LEAF_BYTES: usize = size_of::<Leaf>() + 5 * size_of::<LeafNo>();
 /// Reads may cache this share more than the limit, which the next eviction then frees.

@@ -52,7 +52,7 @@ impl Spill for Spilled {
 impl Rig {
     fn new(seed: u64) -> Rig {
         // A few buckets, so that leaves share them.
-        let pool = PagePool::new(ChunkPool::default(), 256 << 10, seed);
+        let pool = PagePool::new(ChunkPool::default(), 64 << 10, seed);
         pool.evict(u64::MAX / 2, 0);
         let (wal, tip, changed, unflushed_tail_bytes) = Default::default();
         let (table, random) = (PageTable::new(&pool, tip), Rng::with_seed(seed));
@@ -437,7 +437,7 @@ fn every_read_and_flush_is_exact_whatever_upkeep_comes_between_its_steps() {
 
 #[test]
 fn appends_that_want_the_same_buckets_in_any_order_lose_no_record_and_do_not_deadlock() {
-    let pool = PagePool::new(ChunkPool::default(), 1 << 20, 1);
+    let pool = PagePool::new(ChunkPool::default(), 256 << 10, 1);
     let append_and_check = |seed| {
         let (table, mut random) = (PageTable::new(&pool, Lsn(0)), Rng::with_seed(seed));
         let (mut expected, wal) = (BTreeMap::<_, Vec<_>>::new(), vec![1; 20]);
