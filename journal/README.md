@@ -115,7 +115,7 @@ and a *kept page* is a cached one.
 - [Failover, leaders and old records](failover.md), and [failing over early](early-failover.md)
 - [A client's report fails no server over](clients-reports.md)
 - [A verdict ends when its evidence does](verdicts-end-with-their-evidence.md)
-- [Where the time of a takeover goes](takeover-timeline.md), and [resending less, and sooner](resending-less.md)
+- [Where the time of a takeover goes](takeover-timeline.md), and [resending sooner](resending-sooner.md)
 - [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
 - [There is one leader, and one owner who answers](one-leader.md)
 - [A planned change loses nothing](planned-changes.md)

@@ -214,12 +214,7 @@ fn finish_insert(
     stretch.undurable[0].absorb(undurable);
     stretch.undurable[1].add(log_bytes);
     stretch.add_bookkeeping(MARK_BYTES);
-    let open_bytes = stretch.undurable[0].bytes();
-    let is_full = open_bytes >= flush_bytes(attachment);
-    if !is_full && (open_bytes - log_bytes + 1..=open_bytes).contains(&flush::LEAST_EARLY_BYTES) {
-        let start = stretch.layer.start();
-        drop(attachment.spawn(|attachment| flush::flush_early(attachment, start)));
-    }
+    let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
     (log.ingested, log.is_inserting) = (reached, false);
     log.marks.push_back(reached);
     log.size_limit.record_append(log_bytes);

@@ -148,7 +148,7 @@ impl PagePool {
         let imaged = spilled.min(Lsn(owner.imaging.load(Acquire)));
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
-        let (mut trimmed_bytes, mut shed_bytes) = (0, 0);
+        let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);
         self.retain(leaves, position, |_, entry| {
             trimmed_bytes += entry.trim(trimmed);
             let worth = worth(entry.heat, usual_heat);
@@ -161,6 +161,7 @@ impl PagePool {
                 return true;
             }
             let had_base = entry.newest.base.is_some();
+            let current = entry.base_beneath(entry.len() - 1);
             let needed = entry.index_at(imaged).map_or(0, |at| entry.proven_base_beneath(at));
             for (index, span) in entry.spans_mut().enumerate() {
                 if span.start > flushed {
@@ -171,6 +172,7 @@ impl PagePool {
                 if hand.rejects(reads, bytes) {
                     span.evict_base(Some(&*owner).filter(|_| index >= needed));
                     hand.note_eviction(bytes);
+                    lost_pages += u64::from(index == current && reads > 0.0);
                 }
             }
             if had_base {
@@ -198,6 +200,7 @@ impl PagePool {
                 freed_bytes > 0 && spilled.is_some_and(|tail| entry.note_spilled(tail));
             is_spilled || entry.holds_anything()
         });
+        self.lost_pages.fetch_add(lost_pages, Relaxed);
         if shed_bytes > 0 {
             owner.raise_floor(flushed);
         }

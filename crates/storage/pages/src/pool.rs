@@ -47,6 +47,7 @@ pub struct PagePool {
     /// What that eviction left below its limit, less the bases that reads have added since.
     pub(crate) room_bytes: AtomicI64,
     pub(crate) shed_tails: AtomicU64,
+    pub(crate) lost_pages: AtomicU64,
     pub(crate) next_owner: AtomicU64,
     /// The owners of dropped tables, whose leaves have yet to be freed.
     pub(crate) abandoned: parking_lot::Mutex<Vec<Arc<Owner>>>,
@@ -67,6 +68,7 @@ impl PagePool {
             limit_bytes: memory_bytes.into(),
             room_bytes: memory_bytes.cast_signed().into(),
             shed_tails: 0.into(),
+            lost_pages: 0.into(),
             next_owner: 0.into(),
             abandoned: Default::default(),
             hand: Default::default(),
@@ -101,6 +103,11 @@ impl PagePool {
     /// How many pages have lost their tails to eviction since the last call.
     pub fn take_shed_tails(&self) -> u64 {
         self.shed_tails.swap(0, Relaxed)
+    }
+
+    /// How many bases it has evicted although they, or the pages beside them, were being read.
+    pub fn lost_pages(&self) -> u64 {
+        self.lost_pages.load(Relaxed)
     }
 
     /// Whether reads have taken it past the limit of the last [eviction](PagePool::evict).

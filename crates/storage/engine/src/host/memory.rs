@@ -16,6 +16,11 @@ const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 /// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
 /// The requests are taken to cost as much as this many pages.
 const PAGES_PER_FLUSH: u64 = 2500;
+/// While the cache is short, a memtable is flushed once its size times its age is that of a whole layer
+/// for this long. See `journal/fewer-misses.md`.
+const EARLY_LAYER_TIME: Duration = Duration::from_millis(500);
+/// It must hold this share of a layer, so that slow tenants make no more requests than their age limit does.
+const LEAST_EARLY_SHARE: f64 = 1.0 / 16.0;
 
 impl Host {
     /// Gives the cache what a process that takes `resident_bytes` leaves of `aim_bytes`. One call
@@ -35,6 +40,7 @@ impl Host {
         let (config, mut last_seen) = (&self.context.config, None);
         // When memtables were last chosen for a flush, and how much log had been ingested by then.
         let mut chosen = (Instant::now(), 0);
+        let (mut lost_pages, mut short_until, mut next_review) = (0, chosen.0, chosen.0);
         loop {
             let (fit, [_, disk_reads, _]) = {
                 let mut split = self.memory_split.lock();
@@ -52,6 +58,15 @@ impl Host {
                 chosen = (Instant::now(), ingested_bytes);
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
+            // Eviction comes in bursts, so the cache counts as short for a whole period after each.
+            let (now, lost) = (Instant::now(), self.context.page_pool.lost_pages());
+            if std::mem::replace(&mut lost_pages, lost) < lost {
+                short_until = now + config.flush_period();
+            }
+            if (next_review..short_until).contains(&now) {
+                next_review = now + 5 * BALANCE_PERIOD;
+                self.freeze_for_the_cache();
+            }
             let log_target = config.open_log_target();
             if self.context.undurable.bytes() > log_target {
                 self.freeze_largest(log_target, |open| open.undurable[0].bytes());
@@ -65,6 +80,22 @@ impl Host {
                 let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
             }
             sleep(BALANCE_PERIOD).await;
+        }
+    }
+
+    /// Flushes busy tenants early. Most of their memtables are versions that later ones have replaced,
+    /// which only a flush can free.
+    fn freeze_for_the_cache(&self) {
+        let now = Instant::now();
+        for Tenant(attachment) in self.tenants() {
+            let is_due = attachment.writer.log.lock().open.as_ref().is_some_and(|open| {
+                let share = open.undurable[0].bytes() as f64 / attachment.layer_bytes() as f64;
+                let age = now.saturating_duration_since(open.opened_at);
+                share >= LEAST_EARLY_SHARE && age.mul_f64(share) >= EARLY_LAYER_TIME
+            });
+            if is_due {
+                flush_for_memory(&attachment);
+            }
         }
     }
 

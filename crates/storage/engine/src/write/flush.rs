@@ -18,7 +18,7 @@ use tidewell_layer::Version;
 use tidewell_pages::{Damaged, Walk};
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Error, Lsn, PageNo, Record};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::audit::{Audit, Origin, Tally};
 use crate::compact::uncut;
@@ -38,10 +38,6 @@ const CONCURRENT_UPLOADS: usize = 64;
 /// Flushes that are asked for wait while this many are unfinished, and then go together. While the
 /// memory for log is full, they wait for any unfinished one.
 const MAX_UNSAVED: usize = 8;
-/// A memtable is flushed early once its WAL times its age is this many byte-seconds.
-const EARLY_BYTE_SECONDS: f64 = (32 << 20) as f64;
-/// It must hold this much, so that slow tenants make no more requests than their age limit does.
-pub const LEAST_EARLY_BYTES: u64 = 4 << 20;
 
 /// Closes the memtable, if there is one, and starts to flush it. If an append is adding records
 /// to the layer, this happens when that append ends.
@@ -148,27 +144,6 @@ async fn wait_for_earlier_flushes(attachment: &Attachment) -> Result<(), Error> 
         }
         let deadline = Instant::now() + attachment.context.config.flush_period();
         attachment.wait_for_commit(deadline, durable).await?;
-    }
-}
-
-/// Flushes the memtable that begins at `start` long before it is full. It has [`LEAST_EARLY_BYTES`].
-///
-/// After a failover, the tenant's reads wait until that WAL has been sent again. Most of it is also
-/// versions that later ones have replaced, whose memory only a flush can free. Going by size times
-/// age makes the fewest flushes for the WAL that they save. See `journal/resending-less.md`.
-pub async fn flush_early(attachment: Arc<Attachment>, start: Lsn) -> Result<(), Error> {
-    loop {
-        let (bytes, age) = match &attachment.writer.log.lock().open {
-            Some(open) if open.layer.start() == start => {
-                (open.undurable[0].bytes(), open.opened_at.elapsed())
-            }
-            _ => return Ok(()),
-        };
-        if bytes as f64 * age.as_secs_f64() >= EARLY_BYTE_SECONDS {
-            flush_for_memory(&attachment);
-            return Ok(());
-        }
-        sleep(Duration::from_millis(10) + age / 16).await;
     }
 }
 

@@ -96,25 +96,28 @@ fn the_cache_gives_way_down_to_its_floor_without_waiting_for_a_timer() {
 }
 
 #[test]
-fn a_busy_tenant_is_flushed_sooner_the_more_wal_it_has_and_a_slow_one_only_at_its_age_limit() {
+fn a_busy_tenant_is_flushed_early_only_while_the_cache_is_short_and_a_slow_one_never_is() {
     simulate(async {
-        let setup = Setup::manual().with(|config| config.max_undurable_age = 100_000 * SECOND);
-        let (server, mut tenants) = (Server::new(setup), Vec::new());
-        for (name, pages) in [("busiest", 2400), ("busy", 600), ("slow", 400)] {
-            let mut checked = Checked::create(&server, name).await;
-            checked.fill(0..pages).await;
-            tenants.push(checked);
-        }
-        let are_durable = || [0, 1, 2].map(|at| tenants[at].tenant.undurable_bytes() == 0);
-        for (wait, expected) in [
-            (SECOND, [false, false, false]),
-            (2 * SECOND, [true, false, false]),
-            (7 * SECOND, [true, true, false]),
-            (600 * SECOND, [true, true, false]),
-        ] {
-            sleep(wait).await;
-            assert_eq!(are_durable(), expected, "after a further {wait:?}");
-        }
+        let server = Server::new(Setup::manual().layers_of(8 * MB).with(|config| {
+            (config.cache_memory_bytes, config.max_undurable_age) = (4 * MB, 100_000 * SECOND);
+        }));
+        let mut reader = Checked::create(&server, "reader").await;
+        reader.fill(0..2000).await;
+        reader.flush().await;
+        let mut busy = Checked::create(&server, "busy").await;
+        let mut slow = Checked::create(&server, "slow").await;
+        busy.fill([0; 250]).await;
+        slow.fill([0; 20]).await;
+        let are_durable = || [&busy, &slow].map(|it| it.tenant.progress().durable == it.end());
+        sleep(60 * SECOND).await;
+        assert_eq!(are_durable(), [false, false]);
+        reader.check_at(reader.tip()).await;
+        sleep(5 * SECOND).await;
+        assert_eq!(are_durable(), [true, false]);
+        // This one comes of age when nothing is being evicted.
+        busy.fill([0; 250]).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(busy.tenant.progress().durable, busy.end());
     });
 }
 

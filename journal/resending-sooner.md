@@ -1,4 +1,4 @@
-# Resending less, and sooner
+# Resending sooner
 
 All figures are single runs. *Xeon* means 20 cores of a virtual machine whose other cores were busy, with servers of four cores,
 their directories in memory, and the phases cut short. *EPYC* means 32 idle cores and the unchanged workload.
@@ -23,13 +23,35 @@ took the rest. So the time is that of the work, and neither round trips nor the 
 
 | Change | Why | Its own effect |
 |---|---|---|
-| Busy tenants are always flushed early, by size times age. | A tenant with `r` MB/s then has at most `√(32r)` MB to resend, and not 64. | 251 MB were resent at 0.8 of the rates, against 480 at 0.7. The most of one tenant was under 20 MB, against 55. |
-| A writer with nothing new to send resends early too. | Only its task for appends did that, and it slept until the next entry. The other task polled meanwhile. | 899 writers began early, against 630. |
-| Two early appends are in flight, and the server lets one wait for the one before it. | The client's copies take about as long as the server's insertion. Short appends were already pipelined, but one that overtook another ended the early resending. | Not measured apart |
+| A writer with nothing new to send resends early too. | Only its task for appends did that, and it slept until the next entry. The other task polled meanwhile. | 957 writers began early, against 571. |
+| Two early appends are in flight, and the server lets one wait for the one before it. | The client's copies take about as long as the server's insertion. Short appends were already pipelined, but one that overtook another ended the early resending. | With the row above, 955 had finished when their owner opened, against 327. |
 
-The early flush [existed before](fewer-misses.md), but only for 45 s after an eviction, and a scan of all tenants looked for it ten times a second. Now the append that
-takes a memtable to 4 MiB starts a task. So the soak, whose cache is always short, flushes as it did. A calm server pays two PUTs for each further flush, which
-is at most $2.40 for each TB of WAL. Its tenants also gather deltas faster, so they are compacted sooner.
+Those counts are from the first pair of runs below, in which the new build also had less to resend.
+
+## Resending less lost
+
+Busy tenants are [flushed early](fewer-misses.md), by size times age, while the cache is short. `1bc468c7` did that always, so that a tenant with `r` MB/s has at most
+`√(32r)` MB to resend, and not 64. The right column has the changes above too. The host withheld 0.01 cores or less, and the directories were on a disk.
+
+| | Before | Always early |
+|---|--:|--:|
+| **Xeon, at 0.6 of the rates:** MB resent | 409 | 188 |
+| The last tenant answers, s | 1.25 | 1.22 |
+| p99 of the 8 s after the crash, s | 1.07 | **3.03** |
+| Deltas of the deepest tenant | 3 | 8 |
+| Misses that the survivors refused | 0 | 38,728 |
+| PUTs; MB downloaded | 3,711; 2,716 | 4,075; 3,119 |
+| **EPYC:** the last tenant answers, s | 3.02 | 2.25 |
+| p99 of the 8 s after the crash, s | 2.20 | **5.80** |
+| The worst p99 of the survivors' own tenants, ms | 3.3 | **127** |
+| PUTs; MB downloaded | 5,460; 5,715 | 6,488; 6,961 |
+
+A tenant's first answer comes sooner, but its backlog drains later. A new owner has no tails, so each miss reads every delta that has changed its page, and the disk overflows.
+WAL that is resent lands in memory, and so spares those reads. [An earlier run](early-failover.md#wrong-guesses) had suggested this, and we took it to have ended with the standbys.
+The change was reverted.
+
+A server whose cache is short has those deltas anyway, and no workload crashes one. The cure to try is to load the tails before the tenant opens: preloads do not pay for that load today.
+Flushing early may then win.
 
 ## Moves
 
