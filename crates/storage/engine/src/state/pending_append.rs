@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use tidewell_cache::Provisional;
 use tidewell_index::Uploaded;
 use tidewell_layer::Stratum;
 use tidewell_resources::{Charge, Reservation};
@@ -41,6 +42,7 @@ pub struct CheckedPart {
 pub struct UploadedPart {
     pub stratum: Stratum,
     pub uploaded: Vec<Uploaded>,
+    pub copies: Vec<Provisional>,
     pub has_long_chain: bool,
     /// Ascending ranges that cover every page of which the layers have a version.
     pub changed: Vec<RangeInclusive<PageNo>>,

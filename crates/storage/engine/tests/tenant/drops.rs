@@ -88,6 +88,20 @@ fn a_drop_takes_one_put_and_leaves_the_other_pages_in_the_cache() {
 }
 
 #[test]
+fn a_drop_downloads_nothing_that_an_earlier_one_has_written() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_inline_layers());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..20).await;
+        let _downloads = server.bucket.hold(is_layer_read);
+        for first in [10, 5, 0] {
+            checked.append(vec![vec![drop_of(first, 30)]]).await;
+            checked.check_at(checked.tip()).await;
+        }
+    });
+}
+
+#[test]
 fn the_dropped_bytes_of_an_idle_tenant_are_freed_when_the_horizon_passes_even_by_a_later_owner() {
     for (kept_pages, later_flushes) in [(1, 0), (290, 0), (290, 30)] {
         simulate(async {

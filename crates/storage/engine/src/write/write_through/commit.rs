@@ -63,6 +63,7 @@ pub async fn collect_and_commit(
     let UploadedPart {
         mut stratum,
         uploaded,
+        copies,
         has_long_chain,
         changed,
         is_undated,
@@ -85,7 +86,7 @@ pub async fn collect_and_commit(
     attachment.reader.traffic.record_log(log_bytes as usize);
     let mut edit = Edit { add: vec![stratum], uploaded, marks: vec![last.end], ..Edit::default() };
     edit.used.log_bytes = log_bytes;
-    attachment.commit(edit).await
+    attachment.commit(edit).await.map(|()| attachment.keep_copies(copies))
 }
 
 /// An append all of whose parts have come.

@@ -83,7 +83,7 @@ pub async fn upload(
         let previous = Mark { lsn: start, digest: part.part.after };
         let sorted = SortedLog::of(context, previous, &entries, received_ms).await;
         loop {
-            let (Written { stratum, uploaded, .. }, Summary { has_long_chain, changed }) =
+            let (Written { stratum, uploaded, copies, .. }, Summary { has_long_chain, changed }) =
                 match write(&attachment, &sorted, start, drops_start, &part, &layers, &has_advanced)
                     .await
                 {
@@ -108,6 +108,7 @@ pub async fn upload(
                     return Some(UploadedPart {
                         stratum,
                         uploaded,
+                        copies,
                         has_long_chain,
                         changed,
                         is_undated,
@@ -173,8 +174,12 @@ async fn write(
 ) -> Result<(Result<Written, Unaccounted>, Summary), tidewell_cache::Error> {
     let (context, mut packed) = (&attachment.context, Vec::new());
     let audit = Audit::of_log(part.tally);
+    let is_whole = part.part.number == 0 && part.part.is_last;
+    // Such an append is usually small, and the next drop will read its table.
+    let is_drop = is_whole && part.last_dropped.is_some();
+    let destination = if is_drop { Destination::StoreThenDisk } else { Destination::Store };
     let mut output =
-        RunWriter::new(attachment, Destination::Store, part.log_bytes, audit).for_part(layers);
+        RunWriter::new(attachment, destination, part.log_bytes, audit).for_part(layers);
     output.reach(PageNo(0)).await;
     // A stratum's times are in its first layer.
     for runs in sorted.times().take_while(|_| part.part.number == 0) {
@@ -183,7 +188,6 @@ async fn write(
     }
     let (mut reached, mut turn_records, mut turn_bytes) = (None, 0, 0);
     let (mut chain, mut summary) = (0u8, Summary::default());
-    let is_whole = part.part.number == 0 && part.part.is_last;
     let stored = StoredPages::new(attachment, part.last_dropped.unwrap_or(PageNo(0)), drops_start);
     let (mut expansion, mut zeros) = (Expansion::new(sorted, sorted.records(), stored), Vec::new());
     pack(&context.redo.base_of(&[0; PAGE_BYTES]), &mut zeros);
@@ -220,7 +224,7 @@ async fn write(
         output.add(Version { page, lsn, record }, origin);
         output.drain().await;
     }
-    let written = match is_whole && part.last_dropped.is_some() {
+    let written = match is_drop {
         true => output.finish_inline(start, part.end.lsn).await,
         false => output.finish(start, part.end.lsn).await,
     };
