@@ -25,8 +25,8 @@ checkpoint_timeout = 30s
 checkpoint_completion_target = 0.1
 checkpoint_warning = 0
 log_checkpoints = off
-min_wal_size = 64MB
-max_wal_size = 64MB
+min_wal_size = 32MB
+max_wal_size = 32MB
 effective_io_concurrency = 128
 maintenance_io_concurrency = 128
 ";
