@@ -44,14 +44,14 @@ The request *check owner* has the server make a head check, which rests on no cl
 
 A new leader takes a running lease for proof that an owner is current (rule S2). If the owner's clocks had stopped
 and the records are lost, that leader confirms a replaced owner's route. So the library also sends *check owner*
-after a confirmed route. A leader knows of every successor in its own term, so the owner needs only one head check or two
-commits after each registration, and otherwise answers from memory.
+after a confirmed route. A leader knows of every successor in its own term, so the owner needs only one head check
+after each registration, and otherwise answers from memory.
 
 | Option | Verdict |
 |---|---|
 | A head check for every new position | It would add a LIST to each step of a replica, and hide all undurable WAL in an outage of the store. |
-| Every attachment checks its head at each registration | Each change of leader would cost a LIST for every idle tenant. |
-| One check for each registration, when a client asks | Chosen. It adds one round trip to the lookup. |
+| Every attachment checks its head at each registration | Chosen. Each change of leader costs a LIST for every tenant, in the background. |
+| One check for each registration, when a client asks | Chosen at first, in `d00089db`. An independent test then restarted the controller, and took the store away 20 s later. No client had asked in between, so reads of undurable WAL failed for the whole outage. |
 
 If the leader changes during an outage of the store, other clients' undurable WAL stays hidden until the outage ends.
 

@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::shared::check_window::{CheckPermit, Urgency};
 use crate::state::attachment::Attachment;
-use crate::state::writer::Inherited;
 
 /// A request waits this long for a lapsed lease, even if it asked not to wait for log.
 const SHORTEST_LEASE_WAIT: Duration = Duration::from_secs(2);
@@ -173,10 +172,23 @@ impl Attachment {
         self.check_owner_since(Instant::now()).await
     }
 
-    /// Notes that a registration has just been answered.
-    pub fn note_new_session(&self) {
-        let inherited = Inherited { at: Instant::now(), index: self.index_number() };
-        *self.writer.inherited.lock() = Some(inherited);
+    /// Notes that a registration has just been answered, and makes the head check that clients will need
+    /// because of it. If the first client had to make it, the store might be down by then.
+    pub fn note_new_session(self: &Arc<Self>) {
+        let since = Instant::now();
+        *self.writer.registered_at.lock() = Some(since);
+        drop(self.spawn(|attachment| async move {
+            let registered_at = &attachment.writer.registered_at;
+            loop {
+                // The checks that restart leases go first, and then serve for this one too.
+                sleep(SERVING_LEASE).await;
+                if *registered_at.lock() != Some(since)
+                    || attachment.check_head_since(since, Urgency::Background).await.is_ok()
+                {
+                    return Ok(());
+                }
+            }
+        }));
     }
 
     /// See [`Tenant::check_owner`](crate::Tenant::check_owner).
@@ -185,34 +197,28 @@ impl Attachment {
         is_confirmed: bool,
         wait: Duration,
     ) -> Result<(), Error> {
-        // The second commit since the registration began after it, and proves as much as a check.
-        let inherited =
-            self.writer.inherited.lock().filter(|it| self.index_number() < it.index + 2);
-        let since = match inherited {
-            _ if !is_confirmed => Instant::now(),
-            Some(inherited) => inherited.at,
-            None => return self.check_live(),
-        };
+        let since =
+            if is_confirmed { *self.writer.registered_at.lock() } else { Some(Instant::now()) };
+        let Some(since) = since else { return self.check_live() };
         timeout(wait, self.check_owner_since(since)).await.map_err(|_| {
             let name = &self.namespace.tenant;
             Error::unavailable(format!("the store has yet to confirm that {name} is still here"))
-        })??;
-        self.writer.inherited.lock().take_if(|it| it.at <= since);
-        Ok(())
-    }
-
-    fn index_number(&self) -> u64 {
-        self.reader.view.load().index.header().number
+        })?
     }
 
     /// Passes if a head check that began after `asked` has passed.
     async fn check_owner_since(&self, asked: Instant) -> Result<(), Error> {
         let _only_caller = self.writer.checking_owner.lock().await;
-        let permit = self.context.check_window.enter(Urgency::Awaited).await;
+        self.check_head_since(asked, Urgency::Awaited).await
+    }
+
+    async fn check_head_since(&self, asked: Instant, urgency: Urgency) -> Result<(), Error> {
+        let permit = self.context.check_window.enter(urgency).await;
         let mut checks = self.writer.head_checks.lock().await;
         if checks.last_began.is_none_or(|began| began <= asked) {
             checks.last_began = Some(self.check_head(permit).await?);
         }
+        self.writer.registered_at.lock().take_if(|registered_at| *registered_at <= asked);
         self.check_live()
     }
 

@@ -53,18 +53,11 @@ pub struct Writer {
     pub head_checks: tokio::sync::Mutex<PassedChecks>,
     /// Held by the one head check, apart from the lease's, that may queue for its turn.
     pub checking_owner: tokio::sync::Mutex<()>,
-    /// Set from a registration until a client's head check has passed. The new leader may have lost
+    /// When a registration was answered, until a later head check has passed. The new leader may have lost
     /// its records of a successor, and takes a running lease for proof that there is none (S2).
-    pub inherited: Mutex<Option<Inherited>>,
+    pub registered_at: Mutex<Option<Instant>>,
     /// Whether a job is restarting the lease for the requests that wait.
     pub is_restarting_lease: AtomicBool,
-}
-
-/// When a registration was answered, and the number of the last committed index at that time.
-#[derive(Clone, Copy)]
-pub struct Inherited {
-    pub at: Instant,
-    pub index: u64,
 }
 
 /// What is remembered of the head checks that have passed, so that callers can share them.
@@ -109,7 +102,7 @@ impl Writer {
             lease,
             head_checks: tokio::sync::Mutex::default(),
             checking_owner: tokio::sync::Mutex::default(),
-            inherited: Mutex::default(),
+            registered_at: Mutex::default(),
             is_restarting_lease: AtomicBool::new(false),
         }
     }

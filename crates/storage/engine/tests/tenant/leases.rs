@@ -248,7 +248,7 @@ fn an_end_is_reported_as_that_of_an_open_attachment_only_if_it_had_opened() {
 }
 
 #[test]
-fn a_new_leader_has_only_lapsed_leases_checked_and_each_of_them_once() {
+fn a_registration_waits_only_for_the_checks_of_lapsed_leases_and_checks_each_tenant_once() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let names = Vec::from_iter((0..1000).map(|it| format!("t{it}")));
@@ -257,8 +257,10 @@ fn a_new_leader_has_only_lapsed_leases_checked_and_each_of_them_once() {
         server.bucket.take_log();
         assert_eq!(server.register().await, 1000);
         assert_eq!(server.bucket.take_log(), []);
-
         settle().await;
+        let log = server.bucket.take_log();
+        assert!(log.len() == 1000 && log.iter().all(is_head_check), "{} requests", log.len());
+
         let began = Instant::now();
         let request = async {
             sleep(TICK).await;
@@ -267,6 +269,7 @@ fn a_new_leader_has_only_lapsed_leases_checked_and_each_of_them_once() {
         };
         let (checked, waited) = tokio::join!(server.register(), request);
         assert!(waited < began.elapsed() / 2, "requests waited {waited:?} behind other checks");
+        settle().await;
         let log = server.bucket.take_log();
         let head_checks = log.iter().filter(|it| is_head_check(it)).count();
         assert_eq!((checked, head_checks), (1000, 1000));

@@ -118,3 +118,16 @@ fn an_owner_whose_lease_a_new_leader_renews_fails_a_clients_check_if_it_has_been
         });
     }
 }
+
+#[test]
+fn a_change_of_leader_leaves_no_check_for_a_later_outage_of_the_store() {
+    simulate(async {
+        let server = server();
+        let tenant = server.create_leased("a").await.tenant;
+        assert_eq!(server.register().await, 1);
+        sleep(Duration::from_secs(5)).await;
+        let _silent = server.bucket.hold_replies(is_head_check);
+        tenant.check_owner(true, WAIT).await.unwrap();
+        assert!(tenant.check_owner(false, WAIT).await.is_err(), "the store has answered");
+    });
+}
