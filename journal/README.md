@@ -128,6 +128,7 @@ and a *kept page* is a cached one.
 ## PostgreSQL
 
 - [Unmodified PostgreSQL runs on a file system in a tenant](postgres.md)
+- [An append can flush](append-and-flush.md)
 
 ## SQLite
 

@@ -98,12 +98,27 @@ suit writes. Misses want more:
 |---|--:|--:|
 | 1 and 2 | 23,800 | 15,500 |
 | 2 and 2 | 34,200 | 12,900 |
-| **3 and 3** | 38,500 | 13,200 |
+| 3 and 3 | 38,500 | 13,200 |
 | 4 and 4 | 39,500 | |
 | 4 and 1 | 26,400 | |
 
 Polling after reads gained nothing. Under the misses half of the cores were idle, since each select
 waits for seven wake-ups in turn.
+
+**A miss is now one task, on the first of three lanes that has room,** and two threads take the kernel's requests. Before,
+a fetch and its reply were two tasks, on the lane of one of three such threads. These are three alternating runs on a machine that was
+far too busy for its rates to mean much, so the counts decided:
+
+| For each select that misses | The mount's CPU, in µs | Its sleeps | Selects a second |
+|---|--:|--:|--:|
+| Before | 46 to 54 | 1.45 | 16,800 to 22,000 |
+| One task, on the least busy lane, and three threads | 42 to 50 | 1.23 | 17,200 to 23,400 |
+| **One task, on the first lane with room, and two threads** | 42 to 44 | 1.03 | 22,700 to 25,900 |
+| The same, with threads and lanes that poll for 150 µs | 54 to 63 | 0.63 | 13,100 to 20,900 |
+
+Commit `ac0e0ae9` has all the variants. Polling was not compared on an idle machine. A first comparison there seemed to show a gain
+of 20% for the new design, but its build had failed, and both sides were the old program. That one program gave 21,000 to 62,000
+selects a second, depending on the host's other guests, so distrust any difference between single runs.
 
 **`commit_delay` nearly doubles the durable updates,** from 646 a second. PostgreSQL has one sync of its
 WAL in flight, so without a delay its clients form two groups that take turns.
@@ -111,13 +126,33 @@ WAL in flight, so without a delay its clients form two groups that take turns.
 **Frequent checkpoints are cheap.** With `max_wal_size=1GB`, the load took 15.9 s against 16.4, and the
 asynchronous TPC-B gave 11,800 against 12,900. But a start after only 4 s of that load took 2.2 to 2.3 s
 against 1.5 to 1.6, and the gap grows with the time under load. So the supervisor needs no connection of
-its own to ask for checkpoints. The other settings were not measured one by one.
+its own to ask for checkpoints.
+
+At 10.7 GB, a start after 6 s of that load took 2.7 to 3.2 s with `max_wal_size=64MB`, and 1.3 to 2.4 s with 32 MB, which is the least
+that PostgreSQL allows. Redo replays about 14 MB a second, and spends two thirds of its time in the kernel. The smaller size cost the
+asynchronous TPC-B nothing that three noisy pairs could show, and the load 7% in one run.
+
+**A load waits for syncs and for round trips in about equal parts.** Of 13.7 s at scale 40, where a directory in memory took 3.7 s,
+the backend waited 38% of the time for the WAL. It syncs 3.5 times for each segment, and each sync waits for the commit in flight
+and then for its own. The other 5 s are 240,000 round trips to the mount. These settings were tried at scale 20, once each:
+
+| Setting | Seconds |
+|---|--:|
+| The defaults | 6.3 to 7.6 |
+| `wal_buffers` of 512 kB to 4 MB, so that the WAL is sent earlier | 6.9 to 8.1 |
+| `max_wal_size=1GB` | 7.4 |
+| `wal_writer_delay` of 10 or 40 ms | 5.6 to 6.5 |
+
+The last helps, but would multiply the PUTs of asynchronous commits, so it is not the default. A more eager background writer did
+nothing for the asynchronous TPC-B, in which half of the backends wait for the lock of the one file that they all write.
 
 **What is left.** FUSE over `io_uring` answers on the caller's core, which is the 13 µs above. It is off
 by default in the kernel, and `fuser` lacks it. Threads that take the kernel's requests and fetch on one
-event loop would save a miss one wake-up. In a load, the backend now spends over a third of its time on the WAL, whose
-syncs wait for all earlier data to be uploaded. The kernel's write-back cache would remove the round
-trips, but would tear pages, and so bring back full-page writes.
+event loop would save a miss one wake-up.
+
+The kernel's write-back cache would remove the round trips, and so most of what the load and the asynchronous TPC-B lack. It writes
+halves of pages back, but `fsync` holds the file's lock, so the mount could set a file's writes aside until one arrives. What remains
+unsolved is a backend that is killed between the halves: nothing would tell the mount, unless every database had checksums.
 
 ## Checks
 
@@ -125,7 +160,7 @@ The regression and isolation suites pass on 15.18 (217 and 115 tests) and on 18.
 does `pg_amcheck` after a crash that follows them.
 
 Four runs of 54 rounds of crashes lost none of 16,140 noted commits, and passed `pg_amcheck` after each
-round. With `synchronous_commit=off`, the same test reports a lost commit. An earlier run failed in its
+round. After the changes to misses, flushes and drops, so did one run of 204 rounds with 16,351 commits. With `synchronous_commit=off`, the same test reports a lost commit. An earlier run failed in its
 84th round, because a killed command had left its directory. `rm -r` gives up on a directory when a file
 in it vanishes, as PostgreSQL's socket does, so it is now `rm -rf`.
 
