@@ -209,6 +209,20 @@ async fn a_gateways_page_does_not_make_a_good_store_look_bad() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_probe_that_has_waited_out_an_outage_ends_soon_after_it() {
+    for seed in 0..10 {
+        let bucket = TestBucket::new(seed);
+        let store = Store::new(bucket.clone(), StoreOptions::new(seed));
+        bucket.set_down(true);
+        let mut probe = std::pin::pin!(store.probe());
+        assert!(tokio::time::timeout(Duration::from_secs(5), &mut probe).await.is_err());
+        bucket.set_down(false);
+        let probed = tokio::time::timeout(Duration::from_millis(250), probe).await;
+        assert_eq!(probed, Ok(Ok(Checksums::Verified)), "seed {seed}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_redirected_request_settles_nothing() {
     assert_nothing_is_settled(Faults { redirect: 1.0, ..Faults::default() }).await;
