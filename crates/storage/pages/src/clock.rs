@@ -146,6 +146,7 @@ impl PagePool {
         // The next images may be made at the flushed LSN. Unless the owner spills, it has those bases on the disk.
         let spilled = if owner.spill.get().is_some() { flushed } else { Lsn(u64::MAX) };
         let imaged = spilled.min(Lsn(owner.imaging.load(Acquire)));
+        let has_flushed_tails = owner.tails.lock().bytes() > 0;
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
         let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);
@@ -186,6 +187,10 @@ impl PagePool {
             };
             let bytes = size_of::<Entry>() + spans().map(Span::tail_capacity).sum::<usize>();
             if !hand.rejects(worth * spared, bytes) {
+                return true;
+            }
+            // When little but the log is left, a look at each tail would be most of the hand's work.
+            if !has_flushed_tails && entry.changed_at > flushed && entry.newest.records > 0 {
                 return true;
             }
             let spilled = entry.spill_tail(&owner, flushed);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_cache::Error;
 use tidewell_layer::{Layer, ObjectName};
-use tidewell_resources::Meter;
+use tidewell_resources::{Meter, PROCESS_MEMORY};
 use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
@@ -210,10 +210,14 @@ impl<'a> Turn<'a> {
 
     /// Lets other tasks have the thread. While every turn for flushes is taken, a job of the server's own
     /// also queues behind the flushes that wait: late images cost misses, but late flushes stop the WAL.
+    /// It goes on while budgets are cut, since the flushes may then be waiting for its memory.
     pub async fn give_way(&self) {
         let context = &self.attachment.context;
         context.give_way().await;
-        if self.requester == Requester::Server && context.flush_turns.available_permits() == 0 {
+        if self.requester == Requester::Server
+            && context.flush_turns.available_permits() == 0
+            && PROCESS_MEMORY.cut_percent() == 0
+        {
             let paused_at = Instant::now();
             drop(Box::pin(context.flush_turns.acquire()).await);
             let began = &mut *self.began.lock();
