@@ -44,7 +44,10 @@ pub async fn insert_and_cut(
     batches: Batches,
     reserved: Charge,
 ) -> Result<(), Error> {
-    let threads = Handle::current().metrics().num_workers() * 2 / 3;
+    let workers = Handle::current().metrics().num_workers();
+    // Every shard scans all the entries, which is wasted while other appends need the threads too.
+    let share = reserved.bytes() as f64 / reserved.meter().bytes().max(1) as f64;
+    let threads = (workers * 2 / 3).min((share * workers as f64).ceil() as usize);
     // Less WAL than a batch would cost more to hand over than to insert.
     let shards = (entries.len() / BATCH_BYTES).min(threads).clamp(1, MOST_SHARDS);
     let insertion = Arc::new(Insertion {
