@@ -2,8 +2,9 @@
 //!
 //! A cut is optional, so nothing here fails the merge or may hold it up. A layer that cannot be read
 //! is left alone. A job that is in a hurry spends at most half of its time on loads for cuts, which
-//! matters when thousands of layers lie beneath it and none is on this machine. No turn loads more bytes
-//! of tables than the merge has of input, since those beneath a large tenant's small merge take gigabytes.
+//! matters when thousands of layers lie beneath it and none is on this machine. The tables beneath a
+//! large tenant's small merge take gigabytes, and are loaded one at a time. So a turn loads at most a sixteenth
+//! of the input's size, which takes about as long as the merge itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +43,8 @@ pub struct Beneath<'a> {
 
 impl<'a> Beneath<'a> {
     pub fn new(turn: &'a Turn<'a>, view: &'a View, inputs: &[&Stratum]) -> Beneath<'a> {
-        let (start, input_bytes) = (inputs[0].start(), inputs.iter().map(|it| it.bytes()).sum());
+        let (start, input_bytes) =
+            (inputs[0].start(), inputs.iter().map(|it| it.bytes()).sum::<u64>());
         let downward = view.index.map().downward_from(start);
         let deltas = downward.clone().take_while(|it| it.kind() == StratumKind::Delta).count();
         let strata = Vec::from_iter(downward.take(deltas + 1));
@@ -53,7 +55,7 @@ impl<'a> Beneath<'a> {
             tables: vec![None; strata.len()],
             strata,
             tables_bytes: 0,
-            loadable_bytes: turn.buffers.beneath_bytes.max(input_bytes),
+            loadable_bytes: turn.buffers.beneath_bytes.max(input_bytes / 16),
             unreadable: HashSet::default(),
             loading_time: Duration::ZERO,
             slice: TimeSlice::default(),
