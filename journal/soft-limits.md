@@ -15,7 +15,10 @@ Only the last was built.
 |---|---|
 | A new owner takes any WAL for a grace period | A full tenant could grow after each move or restart, and a late writer would still be refused. It needs a timer, and three tests and an independent check that a tenant stays full would have gone. |
 | No images near the limit | The tenant's reads would get slower as it fills, and a limit would decide about compaction. |
-| **Count only the deltas and the images that they begin from** | Compaction then hardly raises the count, so the next owner finds the same room by itself. An index records only the WAL that was not durable, which matters after a limit is lowered. |
+| **Count only the deltas and the images that they begin from** | Compaction then hardly raises the count, so the room that an index promises is room that the tenant still has. |
+
+We first had an index promise only the WAL that was not durable. A review showed that to be too little: a writer that resends with more commits than before uses more room, and
+was refused within a few kilobytes of the limit (`resent_wal_is_refused_as_full.py`). So the promise of the room stays.
 
 The bucket can now hold more than the limit, by the images that [the planner](../docs/architecture.md#compaction) keeps. Usage gives both sizes. Cuts are only counted: those
 of one commit or one merge take at most half of the room, and no append waits for them. The allowance for drops that free nothing stays, since without it a full tenant grows without bound.

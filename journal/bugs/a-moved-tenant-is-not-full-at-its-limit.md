@@ -16,7 +16,8 @@ acknowledged, up to `--max-undurable-mb`.
 
 ## The fix
 
-[An index promises only the WAL that is not durable](../soft-limits.md), and images no longer count.
+[Images no longer count](../soft-limits.md), so no compaction uses up the room that a new owner inherits. That owner still takes
+so much WAL, and the overhead of its layers can take the tenant past the limit.
 
 ## The test
 

@@ -135,7 +135,7 @@ impl Attachment {
             changed_ranges: ChangedRanges::new(index.durable().lsn),
             backlog_end: Mutex::new(index.durable().lsn),
             reader: Reader::new(context.clone(), index),
-            writer: Writer::new(committer, lease),
+            writer: Writer::new(&context, committer, lease),
             context,
             compacting: tokio::sync::Mutex::default(),
             merging_inline_run: tokio::sync::Mutex::default(),

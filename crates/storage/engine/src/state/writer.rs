@@ -11,6 +11,7 @@ use tidewell_types::ServerId;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
+use crate::shared::context::Context;
 use crate::state::lag::Lag;
 use crate::state::lease::Lease;
 use crate::state::log::Log;
@@ -78,8 +79,8 @@ impl Writer {
         prefetch_memory(&self.bookkeeping);
     }
 
-    pub fn new(committer: Committer, lease: Arc<Lease>) -> Writer {
-        let size_limit = SizeLimit::new(committer.index());
+    pub fn new(context: &Context, committer: Committer, lease: Arc<Lease>) -> Writer {
+        let size_limit = SizeLimit::new(committer.index(), context.config.max_undurable_bytes);
         Writer {
             log: Mutex::new(Log {
                 ingested: committer.index().durable(),

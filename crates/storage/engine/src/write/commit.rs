@@ -73,8 +73,10 @@ impl Attachment {
         }
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
         edit.used = edit.used.plus(self.requests_since(committer.index().header().usage));
-        edit.promised_log_bytes =
-            self.writer.log.lock().size_limit.promise(committer.index(), &edit);
+        edit.promised_log_bytes = {
+            let log = &mut *self.writer.log.lock();
+            log.size_limit.promise(committer.index(), &edit, log.is_inserting)
+        };
         edit.successor = self.take_successor(committer, &edit);
         let removed = layer_report::outline(edit.remove.iter()).collect();
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();

@@ -59,8 +59,8 @@ pub struct Header {
     pub settings: TenantSettings,
     /// What the tenant has used. A restore keeps it, and a tombstone keeps the last tenant's.
     pub usage: UsageCounts,
-    /// Under a limit on stored bytes, the log that was acknowledged and not durable. The next owner
-    /// takes that much even if the tenant is full.
+    /// Under a limit on stored bytes: an append that begins within this much log of the durable
+    /// position may have been acknowledged, so the next owner must take it.
     pub promised_log_bytes: u64,
     /// The tenant's id, and which tokens are for it.
     pub succession: Succession,
