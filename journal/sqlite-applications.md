@@ -14,7 +14,7 @@ is gone. Of the designs for a cache, only the second was built.
 | One cache that open connections share | They are at different snapshots, so each page would need the range of commits for which it holds, and each read a lock. |
 | **A closed connection leaves its cache to the next** | The next checks it as an idle connection checks its own, so it needs no new rule. Connections that are open together still fetch for themselves. |
 
-These counts are for 1,000 rows of 1,000 bytes, each on a page of its own. No time was measured, and Django was not run again.
+These counts are for 1,000 rows of 1,000 bytes, each on a page of its own.
 
 | Of a warm table of 97,000 rows | Before | After |
 |---|---|---|
@@ -23,6 +23,19 @@ These counts are for 1,000 rows of 1,000 bytes, each on a page of its own. No ti
 
 Rows that lie only four pages apart used to pass for a scan, which fetched 3,649 pages in 25 requests. They now take
 under 1,200 pages, in under 60 requests.
+
+## Django
+
+These are medians of three runs of `scripts/time-sqlite --jobs django`, with their ranges, in requests a second. The build was not a release, and the machine's
+32 cores had a load of about 100, which slows every round trip. The aim was 80% of a plain file for reads. It was not met here, and no quiet machine was free.
+
+| Four workers | Plain file | Tenant |
+|---|---|---|
+| Only reads | 334 (283 to 421) | 199 (198 to 223) |
+| 10% writes | 451 (340 to 530) | 152 (135 to 191) |
+
+The recipe opens a connection for each request. That fetches no page, but it asks the controller for the route, and each transaction asks the owner for its marks.
+Those questions keep a snapshot fresh, so we left them in.
 
 ## Outages
 
@@ -42,6 +55,8 @@ That was not enough for Django. Behind the commit that had met the outage, each 
 `busy_timeout` of 30 s. Any code but busy would have looked like a commit in doubt. SQLite counts the sleeps that it asks of the VFS and reads no clock, so the extension
 now returns from those at once. We also tried to end the wait of the writer that already held the lock. That broke `an_insert_is_not_refused_as_a_duplicate_of_a_row_that_can_be_lost`,
 which holds such a writer to its `timeout`, so it still waits.
+
+In one run of `--jobs outage`, with 10% writes and an outage of five minutes, none of Django's 71,000 reads failed. The slowest took 2.1 s.
 
 A connection whose commit is in doubt is busy too, even for a query. To let it read what is durable would be faster, but the
 manual tells a program to look on that connection whether its commit has happened. It would then repeat work that is saved later.
