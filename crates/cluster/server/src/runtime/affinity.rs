@@ -43,7 +43,6 @@ pub struct AffinityPlan {
     pub http: Vec<ThreadAffinity>,
     pub ingest: Vec<ThreadAffinity>,
     pub background: Vec<ThreadAffinity>,
-    pub takeover: Vec<ThreadAffinity>,
     pub memory: ThreadAffinity,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
@@ -83,7 +82,6 @@ impl AffinityPlan {
                 affinity(for_log, BACKGROUND_NICENESS, Duration::ZERO);
                 background.max(2)
             ],
-            takeover: vec![affinity(for_reads, BACKGROUND_NICENESS, Duration::ZERO); readers],
             memory: affinity(for_log, 0, Duration::ZERO),
             disk: reader(for_log),
         }

@@ -34,9 +34,6 @@ pub struct Threads {
     pub http: Handle,
     /// Flushes, compaction, the store and all other HTTP requests, at a lower priority.
     pub background: Handle,
-    /// WAL that is sent again before its tenant opens. It gets what reads leave of their cores, since
-    /// attaches, downloads and the other tenants' WAL fill the log's.
-    pub takeover: Handle,
     /// One thread that makes the cache give way, which matters most when the others are behind.
     pub memory: Handle,
     /// Its blocking threads make the calls to the disk for `ingest`, `http` and `background`.
@@ -70,14 +67,13 @@ pub struct Running {
     http: Runtime,
     ingest: Runtime,
     background: Runtime,
-    takeover: Runtime,
     memory: Runtime,
     disk: Runtime,
 }
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, submitters, http, ingest, background, takeover, memory, disk } =
+        let AffinityPlan { readers, submitters, http, ingest, background, memory, disk } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
@@ -86,7 +82,6 @@ impl Threads {
             http: pool("http", http, disk.clone())?,
             ingest: pool("ingest", ingest.clone(), disk.clone())?,
             background: pool("background", background, disk.clone())?,
-            takeover: pool("takeover", takeover, disk.clone())?,
             disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
         // Each has a few descriptors of its own.
@@ -107,7 +102,6 @@ impl Threads {
             http: running.http.handle().clone(),
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
-            takeover: running.takeover.handle().clone(),
         };
         Ok((threads, running))
     }
@@ -121,7 +115,6 @@ impl Threads {
             http: runtime.clone(),
             memory: runtime.clone(),
             ingest: runtime.clone(),
-            takeover: runtime.clone(),
             background: runtime,
         }
     }
@@ -158,7 +151,6 @@ impl Running {
         drop(self.readers);
         self.http.shutdown_background();
         self.ingest.shutdown_background();
-        self.takeover.shutdown_background();
         self.memory.shutdown_background();
         self.background.shutdown_timeout(Duration::from_secs(1));
         self.disk.shutdown_timeout(Duration::from_secs(1));

@@ -10,13 +10,11 @@ use std::time::Duration;
 use tidewell_auth::Subject;
 use tidewell_engine::Tenant;
 use tidewell_protocol::wire::{Operation, Target};
-use tidewell_types::{Error, Lsn, Mark};
+use tidewell_types::{Error, Lsn};
 use tokio::time::{Instant, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::server::{Server, open_to};
 use crate::wire::handler::Read;
-use crate::wire::requests::INLINE_APPEND_BYTES_AMONG_READS;
 
 /// A request that may not wait still waits this long for an attach, so that writers need not poll.
 /// An append waits as long for the one before it, so that they need not send one at a time.
@@ -41,20 +39,13 @@ pub async fn take_before_opening(
     let taken = match operation {
         Operation::Watch { .. } => Ok(()),
         Operation::Append { previous, end_digest, part: None, entries, .. } => {
-            let (previous, end_digest, entries) = (*previous, Some(*end_digest), entries.clone());
-            let is_short = entries.len() <= INLINE_APPEND_BYTES_AMONG_READS;
-            let append = async move {
-                let (Mark { lsn, digest }, wait) = (previous, ATTACH_WAIT);
-                // Appends that are sent together may be carried out by several tasks.
-                _ = tenant.wait_for_log(lsn, wait).await;
-                tenant.append_up_to(highest_lsn, lsn, Some(digest), end_digest, entries, wait).await
-            };
-            if is_short {
-                append.await.map(drop)
-            } else {
-                let task = AbortOnDropHandle::new(server.threads.takeover.spawn(append));
-                task.await.map_err(Error::unavailable).flatten().map(drop)
-            }
+            let (digest, end_digest) = (Some(previous.digest), Some(*end_digest));
+            let (entries, wait) = (entries.clone(), ATTACH_WAIT);
+            // Appends that are sent together may be carried out by several tasks.
+            _ = tenant.wait_for_log(previous.lsn, wait).await;
+            let append =
+                tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait);
+            append.await.map(drop)
         }
         _ => return None,
     };

@@ -39,7 +39,6 @@ use tidewell_types::{Error, PageNo, TenantName};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-pub use self::log::INLINE_APPEND_BYTES_AMONG_READS;
 use self::log::LogAnswer;
 use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;

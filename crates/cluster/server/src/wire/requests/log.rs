@@ -22,7 +22,7 @@ use crate::wire::outbox::Outbox;
 /// A larger append would keep the connection's other tenants waiting for too long.
 const INLINE_APPEND_BYTES: usize = 256 << 10;
 /// The same on a thread that answers reads.
-pub const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
+const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
 
 /// A response on its way to the outbox.
 pub struct LogAnswer {
