@@ -53,6 +53,12 @@ The change was reverted.
 A server whose cache is short has those deltas anyway, and no workload crashes one. The cure to try is to load the tails before the tenant opens: preloads do not pay for that load today.
 Flushing early may then win.
 
+## Other cores gained nothing
+
+`c1a925c5` inserted long early appends on a pool of low priority, on the read threads' cores. On EPYC, with the early flush and one core withheld in both runs, the last tenant answered after
+2.69 s with the pool and 2.04 s without. The p99 after the crash was 4.5 and 4.0 s. The unluckiest tenant had 42 MB to resend in the first run and 17 in the second, so this shows only that there is no clear gain.
+In the Xeon profile, preloads already took four fifths of those cores. It was reverted.
+
 ## Moves
 
 `rolling-restart.toml` allows a tenant 0.1 s without an answer, and had 0.171 s on EPYC. Its reads trail their writer by 0.1 s. They waited for two things:
