@@ -3,7 +3,7 @@
 //! Left to itself, the kernel wakes a thread on a core that another is using, and may leave it waiting
 //! there until the next tick. So the cores are divided once, and no thread ever leaves its pool:
 //!
-//! - Half of the cores have one read thread each.
+//! - Nearly half of the cores have one read thread each. WAL of real pages needs the other half.
 //! - On a large server, each eight of those share a core whose thread submits their reads of the disk.
 //! - The rest belong to the log. Ingest has a thread on most of them, and upkeep takes what it leaves.
 //!
@@ -66,7 +66,7 @@ impl AffinityPlan {
             priority: priority + niceness,
             turn,
         };
-        let readers = if is_tied { usable.div_ceil(2) } else { (3 * usable).div_ceil(4) };
+        let readers = if is_tied { (7 * usable).div_ceil(16) } else { (3 * usable).div_ceil(4) };
         let (for_reads, rest) = cores.split_at(readers.min(cores.len()));
         let submitters = if is_tied { (readers + 2) / READERS_PER_SUBMITTER } else { 0 };
         let (for_submitters, for_log) = rest.split_at(submitters);
