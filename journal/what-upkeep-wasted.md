@@ -73,6 +73,36 @@ A trim of the heap leaves the arena of small blocks alone while that has under a
 **The last row overstates the gain,** because its host was calmer. An earlier experiment gave huge pages 3 to 5% of the read threads' time.
 Slabs of 2 MiB would never split a page, but their half-empty ones would take a third of a small server's cache.
 
+### At the full load
+
+These are single runs on AMD EPYC with 16 cores. They had the claim and the changes to memory, but not yet the huge pages or the pause for flushes.
+No run of the earlier build was made beside them, and its runs had more withheld, so the gains are not separated from the host's.
+
+| | Withheld | Failed reads | p99, ms | The WAL's lag at the p99 | Background, disk and memory, cores |
+|---|--:|--:|--:|--:|--:|
+| The soak for 150 s, before, with 10 s of `perf` | 0.67 | 0 | 12.2 | 26 ms | 2.6 |
+| The soak for 90 s | 0.12 | 0 | 0.96 | 14 ms | 2.0 |
+| `real-steady` for 40 s, before | 0.45 | 1,270,000 | Failed | 14 s | 2.2 |
+| `real-steady` for 40 s | 0.05 | 0 | 3,300 | 2.1 s | Not recorded |
+
+A shorter soak costs less, since few images are made in its first half minute.
+
+### The smallest server
+
+These are all the runs of `memory-500.toml`. Its last phase has about 100,000 reads, and none may fail.
+
+| Build | Its four cores | Failed in the last phase | The hand while the WAL catches up, cores |
+|---|---|--:|--:|
+| Before | Its own, on a host that withheld up to 4 of 32 | 19,867 | 0.73 |
+| Fewer checksums, and the smaller first buffer | The same | 19,456 | 0.63 |
+| With one candidate for 176 bytes, and the pause for flushes | Shared with compilers, which left it 1.3 | 45,717 | 0.34 |
+| The same, with cheaper ingest | Its own, on a calm EPYC | **0** | Not recorded |
+| With the two changes below too | Shared with compilers, which left it 2.2 | 4,032 | 0.40 |
+
+The third run showed two faults. With little but the log in memory, the hand looked at every unflushed tail in each revolution. It now skips those
+of a tenant that has no flushed tail. And no job committed for 25 s, probably because paused jobs kept the memory that flushes were waiting for. A job now goes on while budgets are cut.
+The hand still goes round many times a second when it can free almost nothing.
+
 ## What was not worth doing
 
 These are estimates from the profile.
