@@ -56,6 +56,7 @@ and a *kept page* is a cached one.
 - [Passes over the WAL](passes-over-the-wal.md)
 - [The cost of WAL in the page table](cost-of-wal.md)
 - [Cheaper appends and flushes](cheaper-appends-and-flushes.md)
+- [Packing appends onto few threads](packing-appends.md)
 - [An attached tenant is a reader and a writer](reader-and-writer.md)
 
 ## Reading

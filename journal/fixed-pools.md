@@ -30,6 +30,8 @@ These are single runs on a calm AMD EPYC host. The soak was cut to 90 s and had 
 
 Both designs miss the bounds of `four-cores` and `flood-neighbour`.
 
+The log has since been given [eight of 16 cores](packing-appends.md#rows-need-more-of-the-cores).
+
 ## What it costs
 
 - A flood of reads gets a quarter to a third less of a server with four cores.
