@@ -41,7 +41,7 @@ The load tool's WAL goes on from the forged history, and its model begins each p
 | **Mark a base that came from the store, and spill it at its eviction** | Built. A miss is one read, and needs no block index. |
 
 `tests/tenant/scattered.rs` reads 512 pages of a tenant of 50 MB in rounds, with a disk of 16 MB and a cache of 1 MB.
-Of the first round 431 reads need the store, and of the next four none.
+Of the first round 431 reads need the store, and of the next four none. Without spilling, 409 to 416 still do.
 
 That was not enough under WAL. The tails of a large tenant outgrow the memory long before its WAL pays for images, and a page
 that loses its tail loses the place of its base too. So a tail that is shed above a spilled base is now spilled, with a
@@ -49,7 +49,8 @@ link to that base. The test then appends 1.5 KB to each page before each round:
 
 | Round | 1 | 2 | 3 | 4 | 5 |
 |---|--:|--:|--:|--:|--:|
-| Reads that need the store, with tails spilled | 0 | 174 | 344 | 401 | 442 |
+| Reads that need the store, with only bases spilled | 0 | 250 | 390 | 390 | 429 |
+| With tails spilled too, as first built | 0 | 174 | 344 | 401 | 442 |
 | The same, and a load of tails leaves spilled pages alone | 0 | 0 | 45 | 36 | 0 |
 
 **The wrong guess** was that nothing else would touch a spilled page. A load of tails put the page's older records beneath
@@ -71,7 +72,19 @@ The index of the tenant of 1 TB grows from 39 to 49 MB in memory. Flushes keep t
 local. Layers that earlier versions merged keep their large block indexes until they are merged again.
 
 A merge also consulted the block indexes beneath each of its pages, to find long chains. Under scattered records that is all of
-them, or 16 GB for a merge of 400 MB. A turn now loads no more of them than the merge has input.
+them, or 16 GB for a merge of 400 MB. A turn now loads at most a sixteenth of the merge's input, or 8 MB. The first limit was
+the whole input, which was a wrong guess: they are loaded one at a time, so a merge of 380 MB waited for most of a minute.
+
+## A collapse
+
+The first run of the tenant of 1 TB failed 150,000 of 182,000 reads, on a server of 800 MB that had less than one core.
+
+- Cold reads had filled the disk with block indexes, and a full disk spilled only pages that were read again. So 25 MB of a hot
+  set of 180 MB were spilled, and the rest went back to the store at ten requests a page. A page that took several layers is
+  now spilled at its first read. In `scattered.rs` that takes the second round from 500 reads of the store to none.
+- The process then grew to 2.2 GB. Readers timed out and returned their loans, but their block indexes stayed in the queue
+  for decoding, which waits while memory is short. A block index that must queue is now dropped when its last reader leaves.
+  That cause comes from reading and from the rate of growth. A test shows the fix, but the collapse was not run again as it was.
 
 ## Jobs in parts
 
