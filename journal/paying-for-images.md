@@ -35,7 +35,7 @@ These are the bytes of layers for each byte of WAL, flushes included.
 The runs below used a prototype of the rule without the notes, which change nothing where every layer is written to.
 Each is one run, on a machine that other work shared.
 
-`large.toml` ran with a third of its pages, disk, retention and time, its full rates, and 400 MB of memory. It did not run at its full size.
+`large.toml` ran with a third of its pages, disk, retention and time, its full rates, and 400 MB of memory. [The full size](real-size.md#results) came later.
 
 | | Uploaded for 800 MB of WAL | Written to the disk | p99, ms | Failed reads |
 |---|--:|--:|--:|--:|

@@ -102,3 +102,29 @@ layer, so the attach can use them too. Each poll still decodes the whole index.
 
 Placement counts the zones of the heat map in place of a hundredth of history. That overstates a scattered hot set, whose
 zones count as 8 MiB each. The prices of an extra read and of compaction are estimates.
+
+## Results
+
+`large.toml` ran once at its full size, at `0c3e2f98`, before any of these changes. It uploaded 7,226 MB for 2,400 MB of WAL, and met
+every bound but its p99, which was 7.3 ms against 2. The host withheld 0.28 cores, and the calm seconds had 0.96 ms.
+
+The other runs shared a Xeon with builds. They have the workloads' histories, but smaller hot sets, budgets and times.
+No run had a wrong answer.
+
+| `terabyte.toml` | Seconds | Hot pages | Memory, MB | Failed reads | Cold p99, ms | Depth at the end |
+|---|--:|--:|--:|--:|--:|--:|
+| A tenth of its hot reads and WAL, before the collapse was fixed | 60 | 40,000 | 800 | 150,447 | None | 28 |
+| A twentieth, afterwards | 60 | 20,000 | 800 | 0 | 185 | 15 |
+| Its full rates, with the first limit beneath merges, on crowded cores | 60 | 50,000 | 2,000 | 0 | 669 | 71 |
+| Its full rates | 60 | 50,000 | 2,000 | 0 | 176 | 63 |
+| The same, on a real disk | 150 | 50,000 | 2,000 | 0 | 188 | 100 |
+
+The last run took 2.5 cores and 1,908 MB, and uploaded 7,791 MB for 7,500 MB of WAL. One hot read in 1,000 needed the store.
+Its depth rose by one a second while a merge of several GB ran, and then stayed between 73 and 100. The lower limit beneath merges
+let the first merge end within 17 s, but the runs do not show that it lowered the cold p99, which crowded cores explain as well.
+
+`full-server.toml` ran at a tenth of its rates, with 13,000 hot pages and under three cores for all its processes. Before the loss no read
+failed, and cold reads had a p99 of 184 ms. **The failover missed every bound.** The attaches took about 30 s, the new owner made only
+1,000 requests a second, and it failed 13% of the reads between 20 and 40 s after the loss, and all the cold ones. More cores would shorten
+that. But the full hot set needs about three million requests, so the design cannot meet the bound with one cold successor. A standby that
+kept hot pages, and not the extents of every delta above them, is the next thing to try.
