@@ -154,7 +154,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
         .replace(r#""server":1"#, r#""server":0"#)
         .replace(r#""generation":2"#, r#""generation":1"#);
     let subject = r#"{"tenant":"t"}"#;
-    let conversations: [&[(&str, &str)]; 10] = [
+    let conversations: [&[(&str, &str)]; 11] = [
         &[
             log,
             ("server GET /v1/tenants/t/pages/0?lsn=10&wait_ms=5&incarnation=1&generation=1", ""),
@@ -204,11 +204,14 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             log,
-            ("controller POST /v1/tenants/t/reset", r#"{"parent":"u"}"#),
             ("controller DELETE /v1/tenants/t", ""),
             ("controller GET /v1/deleted-tenants", ""),
             ("controller POST /v1/tenants/t/undelete", "{}"),
             ("controller POST /v1/tenants/t/restore", r#"{"from":"index:newest","force":true}"#),
+        ],
+        &[
+            ("controller POST /v1/tenants/b/branch", r#"{"parent":"t"}"#),
+            ("controller POST /v1/tenants/b/reset", r#"{"parent":"t"}"#),
         ],
         &[
             ("controller DELETE /v1/tenants/t?incarnation=1", ""),
