@@ -200,6 +200,25 @@ async fn a_backup_that_is_restored_over_a_new_clusters_tenant_refuses_other_tena
 }
 
 #[tokio::test]
+async fn a_backup_that_is_restored_under_a_deleted_name_refuses_other_tenants_tokens() {
+    let estate = Estate::new().await;
+    let (former, new) = tokio::join!(estate.start("former"), estate.start("new"));
+    new.create("shop", "new").await;
+    new.run("tenant delete shop").await;
+    former.create("shop", "saved").await;
+    let own = former.issue("shop").await;
+    former.back_up("backup").await;
+    former.run("tenant delete shop").await;
+    former.create("shop", "later").await;
+    let others = former.issue("shop").await;
+    new.restore("shop", "backup").await;
+    for (own, other) in own.iter().zip(&others) {
+        new.assert_reads(own, "shop", "saved").await;
+        new.assert_refuses(other, "shop").await;
+    }
+}
+
+#[tokio::test]
 async fn an_imported_tenant_keeps_its_tokens_when_it_is_restored_again() {
     let estate = Estate::new().await;
     let (ours, theirs) = tokio::join!(estate.start("ours"), estate.start("theirs"));

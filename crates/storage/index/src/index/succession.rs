@@ -100,14 +100,13 @@ impl Succession {
 
 impl Header {
     /// Whether a restore of `source` over this index brings in a tenant of whose name this cluster
-    /// does not know the history. After a deletion, all earlier tokens are refused anyway.
+    /// does not know the history.
     pub(crate) fn would_import(&self, source: &Header) -> bool {
+        let is_foreign = self.succession.id != source.succession.id
+            && !self.ancestry.contains(&source.attachment());
         match self.state {
-            IndexState::Live => {
-                self.succession.id != source.succession.id
-                    && !self.ancestry.contains(&source.attachment())
-            }
-            state => state == IndexState::Tombstone && self.incarnation.0 == 0,
+            IndexState::Live => is_foreign,
+            state => state == IndexState::Tombstone && (is_foreign || self.incarnation.0 == 0),
         }
     }
 
