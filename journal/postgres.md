@@ -66,16 +66,20 @@ damaged by its first power cut.
 [The manual](../docs/postgres.md#speed) has the conditions. Other work kept the machine's remaining
 cores busy, and a figure without a range is from one run.
 
-| | Goal | Result |
-|---|--:|--:|
-| Selects from memory, against local | 1.0 | 1.0 |
-| Selects that all miss | 66,000 on 13 cores | 38,000 to 41,000 on 20 |
-| Asynchronous TPC-B, against local | 0.8 | 0.39 to 0.65 |
-| Durable updates | 1,200 | 1,166 to 1,197 |
-| `pgbench -i`, against local | 2.5 times | 3.9 to 5.0 times |
-| A start at 10 GB, clean and after a crash | 0.5 s and 2 s | 0.2 s and 1.6 s, at only 0.6 GB |
+| | Goal | The first version | Now |
+|---|--:|--:|--:|
+| Selects from memory, against local | 1.0 | 1.0 | 0.9 to 2.0, which is noise |
+| Selects that all miss, on 13 cores | 66,000 | 44,000 to 56,000 | 68,000 to 82,000 |
+| Asynchronous TPC-B, against local | 0.8 | 0.39 to 0.65 | **0.46 to 0.51** |
+| Durable updates | 1,200 | 1,166 to 1,197 | **1,158** to 1,220 |
+| `pgbench -i`, against local | 2.5 times | 3.9 to 5.0 times | 2.3 to **2.8** times |
+| A start at 10 GB, after a clean stop | 0.5 s | 0.2 to 0.3 s | 0.2 s |
+| The same after a crash under asynchronous load | 2 s | 2.7 to 3.2 s | 1.3 to **2.4 s** |
 
-PostgreSQL 18 gave 36,000 misses, 0.53 of local, 1,169 durable updates and 4.4 times.
+Figures in bold miss their goals. Only the misses were timed in turns with the first version, whose page server was older too.
+Most of the load's better ratio is the local side's: its directory was in memory at first, and is now on a disk. The starts at 10 GB
+are those of the first version's program, with the old and the new `max_wal_size`. PostgreSQL 18 now gives 0.30 to 0.57 of local in
+the asynchronous TPC-B, and takes 2.9 to 3.7 times as long to load.
 
 **The guess was that the bucket or the diffs would limit writes. It was the wake-ups.** The kernel holds
 a file's lock during a write, and after each write it asks for the size again at the next `lseek`. So a
@@ -134,7 +138,7 @@ asynchronous TPC-B nothing that three noisy pairs could show, and the load 7% in
 
 **A load waits for syncs and for round trips in about equal parts.** Of 13.7 s at scale 40, where a directory in memory took 3.7 s,
 the backend waited 38% of the time for the WAL. It syncs 3.5 times for each segment, and each sync waits for the commit in flight
-and then for its own. The other 5 s are 240,000 round trips to the mount. These settings were tried at scale 20, once each:
+and then for its own. The other 5 s are 240,000 round trips to the mount. These settings were tried with the first version at scale 20, once each:
 
 | Setting | Seconds |
 |---|--:|
@@ -160,7 +164,7 @@ The regression and isolation suites pass on 15.18 (217 and 115 tests) and on 18.
 does `pg_amcheck` after a crash that follows them.
 
 Four runs of 54 rounds of crashes lost none of 16,140 noted commits, and passed `pg_amcheck` after each
-round. After the changes to misses, flushes and drops, so did one run of 204 rounds with 16,351 commits. With `synchronous_commit=off`, the same test reports a lost commit. An earlier run failed in its
+round. After the changes to misses, flushes and drops, so did two runs of 204 rounds, with 32,798 commits. With `synchronous_commit=off`, the same test reports a lost commit. An earlier run failed in its
 84th round, because a killed command had left its directory. `rm -r` gives up on a directory when a file
 in it vanishes, as PostgreSQL's socket does, so it is now `rm -rf`.
 
