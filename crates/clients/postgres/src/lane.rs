@@ -22,6 +22,7 @@ impl Lane {
     /// The thread ends, and drops its tasks, once `stop` is cancelled.
     pub fn start(options: &Options, number: u64, stop: CancellationToken) -> Result<Lane, Error> {
         let client = ClientOptions {
+            deadline: options.patience,
             seed: options.client.seed.wrapping_add(number),
             read_connections: ReadConnections::PerServer(1),
             ..options.client.clone()

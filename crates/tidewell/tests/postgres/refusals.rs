@@ -5,13 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use tidewell_auth::{Claims, Scope};
+use tidewell_emulator::{Control, Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::TenantName;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::rig::{Rig, outcome};
-use crate::shell::{Site, TIDEWELL};
+use crate::shell::{Site, TIDEWELL, eventually};
 
 #[tokio::test]
 async fn a_tenant_with_other_data_is_left_as_it_is() {
@@ -124,4 +125,26 @@ async fn a_primary_that_is_cut_off_stops_and_confirms_no_commit() {
         postgres.ends(Some(1), "gave up on shop after 10s").await;
         rig.site.cluster.resume(node).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_start_that_has_fenced_waits_for_the_controller_for_all_its_patience() {
+    let rig = Rig::new(Site::new(1).await);
+    let (cluster, former) = (&rig.site.cluster, rig.start("shop").await);
+    former.sql("CREATE TABLE orders AS SELECT 'tea' AS item").await;
+    former.stop().await;
+    let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
+    let before = rig.state("shop", "ingested_lsn").await;
+    let fence = store.hold(Hold::before(Method::Put, "index/shop/")).await.unwrap();
+    let pause = async {
+        eventually("the fence", async || rig.state("shop", "ingested_lsn").await > before).await;
+        cluster.pause(Node::Controller).await.unwrap();
+        store.release(fence).await.unwrap();
+        // Other commands give up after five seconds.
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        cluster.resume(Node::Controller).unwrap();
+    };
+    let (postgres, ()) = tokio::join!(rig.start("shop --patience 10m"), pause);
+    assert_eq!(postgres.sql("TABLE orders").await, "tea");
+    postgres.stop().await;
 }
