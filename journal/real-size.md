@@ -125,6 +125,6 @@ let the first merge end within 17 s, but the runs do not show that it lowered th
 
 `full-server.toml` ran at a tenth of its rates, with 13,000 hot pages and under three cores for all its processes. Before the loss no read
 failed, and cold reads had a p99 of 184 ms. **The failover missed every bound.** The attaches took about 30 s, the new owner made only
-1,000 requests a second, and it failed 13% of the reads between 20 and 40 s after the loss, and all the cold ones. More cores would shorten
-that. But the full hot set needs about three million requests, so the design cannot meet the bound with one cold successor. A standby that
+1,000 requests a second, and it failed 13% of the reads between 20 and 40 s after the loss, and all the cold ones. A second run, with the same
+file on idle cores, served every tenant after 15.1 s against a bound of 10, failed 544 reads, and failed none after 20 s. But the full hot set needs about three million requests, so the design cannot meet the bound with one cold successor. A standby that
 kept hot pages, and not the extents of every delta above them, is the next thing to try.
