@@ -48,7 +48,7 @@ Busy tenants are [flushed early](fewer-misses.md), by size times age, while the 
 
 A tenant's first answer comes sooner, but its backlog drains later. A new owner has no tails, so each miss reads every delta that has changed its page, and the disk overflows.
 WAL that is resent lands in memory, and so spares those reads. [An earlier run](early-failover.md#wrong-guesses) had suggested this, and we took it to have ended with the standbys.
-The change was reverted.
+The change was reverted. The other changes have not run at the full rates without it.
 
 A server whose cache is short has those deltas anyway, and no workload crashes one. The cure to try is to load the tails before the tenant opens: preloads do not pay for that load today.
 Flushing early may then win.
@@ -74,14 +74,15 @@ With both, the longest silence was 0.095 s on Xeon, with five cores a server and
 
 `restart-in-outage.toml` failed 52 reads on EPYC. The server opened 2.6 s after the store was back, and the backlog then took until its deadlines.
 Its first listing had backed off to pauses of 1 to 2 s, and a server that is starting has no other request to notice the end of the outage. It now polls at the outage's pace.
+Only a test shows that gain: the workload has not run since.
 
-The backlog itself drains at the load tool's limit: on Xeon, its two reading threads took 130,000 answers a second, with no retry refused. That is 15 µs
+The backlog itself drains at the load tool's limit: on Xeon, its two reading threads took 130,000 answers a second. That is 15 µs
 for each, and no function had more than 6% of it. Most are first touches of a read that has waited for seconds. So the client library was left as it is.
 
 ## A lost leader
 
 A follower waits for one lease after its challenge, and also waited for etcd to drop the key. etcd looks for expired leases only twice a second.
-The follower now revokes that lease itself. Safety never rested on the key.
+The follower now revokes that lease itself. Safety never rested on the key. `leader-lost.toml` has not run since.
 
 ## Not built
 
