@@ -18,7 +18,7 @@ from directed_rig import (
     until,
     wipe_and_restart,
 )
-from index_format import index_key, split_index
+from index_format import index_key, open_envelope, split_index
 from log_entries import PAGE
 from nodes import shell
 from rig import BIN
@@ -359,7 +359,8 @@ def the_driver_can_fail():
         full = split_index(run.emulator("GET", f"object?key={index_key('a', head)}"))[1]
 
         def forge(root, number):
-            root = root[:7] + bytes([number]) + root[8:-4]
+            (fields := open_envelope(root, 0)).varint()  # the flags, which the number follows
+            root = root[: fields.at] + bytes([number]) + root[fields.at + 1 : -4]
             run.emulator(
                 "PUT",
                 f"object?key={index_key('a', number)}",
