@@ -31,8 +31,6 @@ use tokio::time::Instant;
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// The turns of a thread that never sleeps take at least this share of its time. The rest goes to polling.
 const SATURATED: f32 = 0.9;
-/// A thread is busy above this demand. One client that waits for each answer stays below it.
-const BUSY: f32 = 0.5;
 /// A move away from a full thread must lower the greater demand by this share, or chance would keep
 /// connections moving.
 const MARGIN: f32 = 0.1;
@@ -128,28 +126,12 @@ struct State {
     /// The work that would be queued at a thread that is only [`SATURATED`] times as fast.
     backlog: Duration,
     compared_at: Instant,
-    round_began: Instant,
 }
 
 impl ThreadLoad {
     pub fn new(now: Instant, packing: Packing) -> ThreadLoad {
         let (demand, backlog) = (Demand::none(now), Duration::ZERO);
-        ThreadLoad(
-            Mutex::new(State { demand, backlog, compared_at: now, round_began: now }),
-            packing,
-        )
-    }
-
-    /// The thread has nothing more to do. This tells how long it should rest before it looks at its
-    /// sockets again, since each arrival would otherwise get a round to itself.
-    pub fn end_round(&self, now: Instant) -> Duration {
-        let (state, round) = (&mut *self.0.lock(), self.1.round);
-        let left = (state.round_began + round * 2 / 3).saturating_duration_since(now);
-        // A shorter sleep costs more than the round that it spares.
-        let is_worth_it = left > round / 10 && state.demand.at(now).time > BUSY;
-        let rest = if is_worth_it { left } else { Duration::ZERO };
-        state.round_began = now + rest;
-        rest
+        ThreadLoad(Mutex::new(State { demand, backlog, compared_at: now }), packing)
     }
 
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
@@ -168,7 +150,7 @@ impl ThreadLoad {
         };
         let all = all.enumerate();
         let is_light = moving.time < self.1.light;
-        let limit = if is_light { BUSY } else { 1.0 };
+        let limit = if is_light { 0.5 } else { 1.0 };
         let (at, other, _) = if own.most() > limit {
             let part = |it: &Demand| if own.time > limit { it.time } else { it.most() };
             let idlest = all.filter_map(joined).min_by(|a, b| part(&a.2).total_cmp(&part(&b.2)))?;

@@ -1,13 +1,11 @@
 //! The server's kinds of threads, which keep a read from ever queueing behind other work.
 
 use std::io;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use rustix::thread::set_current_timer_slack;
 use tidewell_cache::{Submitter, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -55,7 +53,9 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle, answers_reads: bool, load: Arc<ThreadLoad>) -> ReadThread {
+    fn on(runtime: Handle, answers_reads: bool) -> ReadThread {
+        let packing = if answers_reads { Packing::READS } else { Packing::LOG };
+        let load = Arc::new(ThreadLoad::new(Instant::now(), packing));
         let (connections, backlogged) = Default::default();
         ReadThread { runtime, answers_reads, connections, backlogged, load }
     }
@@ -91,7 +91,9 @@ impl Threads {
         let mut submitters = submitters.iter().cloned().cycle();
         let readers = readers.map(|own| reader(own, disk.clone(), submitters.next(), &stop));
         let appenders = ingest.into_iter().take(open_files as usize / 256);
-        let appenders = appenders.map(|own| single_thread(false, own, disk.clone(), &stop));
+        let appenders = appenders.map(|own| {
+            single_thread("ingest", own, disk.clone(), &stop).map(|it| ReadThread::on(it, false))
+        });
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             appenders: appenders.collect::<io::Result<_>>()?,
@@ -106,9 +108,8 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let load = Arc::new(ThreadLoad::new(Instant::now(), Packing::READS));
         Threads {
-            readers: vec![ReadThread::on(runtime.clone(), true, load)],
+            readers: vec![ReadThread::on(runtime.clone(), true)],
             appenders: Vec::new(),
             disk: runtime.clone(),
             http: runtime.clone(),
@@ -173,36 +174,29 @@ fn reader(
     submitter: Option<Submitter>,
     stop: &CancellationToken,
 ) -> io::Result<ReadThread> {
-    let reader = single_thread(true, own, disk, stop)?;
-    reader.runtime.spawn(async move {
+    let runtime = single_thread("reader", own, disk, stop)?;
+    runtime.spawn(async move {
         if let Err(error) = serve_disk_reads(submitter).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
-    Ok(reader)
+    Ok(ReadThread::on(runtime, true))
 }
 
 fn single_thread(
-    answers_reads: bool,
+    name: &str,
     own: ThreadAffinity,
     disk: ThreadAffinity,
     stop: &CancellationToken,
-) -> io::Result<ReadThread> {
-    let (name, packing) =
-        if answers_reads { ("reader", Packing::READS) } else { ("ingest", Packing::LOG) };
-    let load = Arc::new(ThreadLoad::new(Instant::now(), packing));
-    let paced = load.clone();
-    let rest = move || thread::sleep(paced.end_round(Instant::now()));
-    let runtime = disk_pool(disk, 16).on_thread_park(rest).build()?;
+) -> io::Result<Handle> {
+    let runtime = disk_pool(disk, 16).build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     let run = move || {
         own.apply();
-        // By default the kernel may lengthen every rest by 50 µs.
-        let _ = set_current_timer_slack(Some(NonZeroU64::MIN));
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name(name.into()).spawn(run)?;
-    Ok(ReadThread::on(handle, answers_reads, load))
+    Ok(handle)
 }
 
 /// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,
