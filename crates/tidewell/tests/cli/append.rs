@@ -303,6 +303,9 @@ async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = door.local_addr().unwrap().to_string();
     let shell = misled(&site, |route| Route { address, ..route }).await;
+    // The append itself begins a flush, which could otherwise end before any later request is sent.
+    let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
+    store.hold(Hold::before(Method::Put, "index/a/")).await.unwrap();
     let server = site.cluster.address_of(Node::Server(0)).unwrap();
     tokio::spawn(async move {
         while let Ok((near, _)) = door.accept().await {
