@@ -102,6 +102,8 @@ fn evict_all(table: &PageTable) {
 #[test]
 fn a_read_is_exact_beside_an_append_a_cut_a_flush_a_trim_and_an_eviction() {
     explore(1, |table| {
+        // The hand looks at unflushed tails only in a table that has flushed ones too.
+        table.count_tails(1 << 20);
         append(&table, 2);
         let writer = spawn(&table, |table| {
             append(table, 3);
