@@ -1,0 +1,1 @@
+# A profile-guided build
