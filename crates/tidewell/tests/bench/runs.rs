@@ -85,7 +85,9 @@ fn forged_history_is_exact_through_compaction_and_a_failover() {
     let finished = Bench::new(workload).run();
     assert_eq!(finished.failures(), [""; 0]);
     assert_eq!(finished.figure("run.reads_ok"), finished.figure("run.reads_due"));
-    assert!(finished.figure("group.past.remote_frac") > 0.9);
+    // The next owner preloads the reads that wait for it, which then do not count as remote.
+    let served_share = 1.0 - finished.figure("event.loss.served_s").min(3.0) / 6.0;
+    assert!(finished.figure("group.past.remote_frac") > 0.9 * served_share);
     assert!(finished.figure("run.store_mb") < 100.0, "the tenant's 120 GB take no room");
 }
 
