@@ -71,7 +71,8 @@ and a *kept page* is a cached one.
 - [The tail latency of reads](tail-of-reads.md)
 - [Read threads fill whatever time they are given](elastic-read-threads.md)
 - [Submitting disk reads from the read thread's own core](submitting-on-the-same-core.md)
-- [Busy connections share a read thread](packing-connections.md)
+- [Busy connections share a read thread](packing-connections.md), and [do not rest between rounds](resting-between-rounds.md)
+- [A profile-guided build](profile-guided-build.md)
 - [The cores are divided once](fixed-pools.md)
 - [What the soak's slowest reads wait for](what-the-soak-waits-for.md)
 - [What a flood's neighbours wait for](calm-neighbours.md)
