@@ -1,33 +1,41 @@
 # Where the time goes
 
 One server of 16 cores ran the whole of `bench/workloads/soak.toml`: 90 million reads beside 500 MB/s of WAL, for 300 s. The
-machine was a guest with 32 AMD EPYC cores, 128 GB and one virtual disk. The load tool of `d55384f6` drove that build and 0.2.0
-(`4db144c2`) in turns. *Withheld* is the mean number of cores that the host kept from the guest. Bold misses a bound.
+machine was a guest with 32 AMD EPYC cores, 128 GB and one virtual disk. `5d50e4d0` and 0.2.0 (`4db144c2`) ran in turns, each
+under its own load tool. *Withheld* is the mean number of cores that the host kept from the guest. Bold misses a bound. The runs of
+`d55384f6` are from another machine of the same kind.
 
 | Seed | Build | Failed reads | p50, ms | p99, ms | Worst second's p99, ms | Cores | Withheld |
 |---|---|--:|--:|--:|--:|--:|--:|
+| The file's | `5d50e4d0` | 0 | 0.14 | **2.38** | **631** | 11.0 | 0.11 |
+| 8915 | `5d50e4d0` | 0 | 0.13 | 0.82 | **107** | 9.5 | 0.01 |
+| 8987 | `5d50e4d0` | 0 | 0.13 | 0.81 | **16** | 9.5 | 0.01 |
+| The file's | 0.2.0 | **8,500,000** | 1.1 | **Failed** | **Failed** | 13.0 | About 0.15 |
+| 8915 | 0.2.0 | **34,000,000** | 760 | **Failed** | **Failed** | 13.0 | About 1.5 |
 | The file's | `d55384f6` | 0 | 0.12 | **1.24** | **15** | 11.3 | 0.03 |
-| The file's | 0.2.0 | **2,900,000** | 0.50 | **Failed** | **Failed** | 12.6 | 0.02 |
 | 2 | `d55384f6` | 0 | 0.12 | 0.83 | 8.1 | 10.1 | 0.02 |
-| 2 | 0.2.0 | **1,100,000** | 0.22 | **Failed** | **Failed** | 12.4 | 0.17 |
 | 3 | `d55384f6` | 0 | 0.12 | 0.99 | 7.1 | 10.4 | 0.09 |
 
-No answer was wrong. **The server holds the load on 10.1 to 11.3 cores, which is 3.2 to 3.5 times the floor of 3.2.** The aim of
+No answer was wrong. **The server holds the load on 9.5 to 11.0 cores, which is 3.0 to 3.4 times the floor of 3.2.** The aim of
 half of 0.2.0's cores is not met.
 
-| The runs above, in order of seed | `d55384f6` | 0.2.0 |
+| The runs above, in order | `5d50e4d0` | `d55384f6` |
 |---|---|---|
-| Cores of the read threads | 5.6, 4.8, 4.9 | 6.8, 6.8 |
-| Of the submitters | 0.6, 0.5, 0.5 | 0.5, 0.5 |
-| Of ingest | 2.6, 2.4, 2.5 | 2.1, 2.1 |
-| Of flushes, compaction and uploads | 1.8, 1.7, 1.8 | 2.4, 2.2 |
-| Of the disk threads and the upkeep of memory | 0.6, 0.6, 0.6 | 0.8, 0.7 |
-| Disk reads a second | 36,000, 33,000, 33,000 | 39,000, 41,000 |
-| Written to the disk, MB/s | 113, 110, 113 | 431, 436 |
-| Discards a second | 6, 5, 5 | 107, 96 |
-| Uploaded, GB | 144, 145, 147 | 131, 135 |
-| The WAL's lag at the p99, ms | 16, 14, 14 | 14, 13 |
-| The p99 of the calm seconds, ms, and their share | 1.22 (99%), 0.81 (98%), 0.86 (91%) | Failed |
+| Cores of the read threads | 5.5, 4.7, 4.6 | 5.6, 4.8, 4.9 |
+| Of the submitters | 0.6, 0.5, 0.5 | 0.6, 0.5, 0.5 |
+| Of ingest | 2.5, 2.1, 2.1 | 2.6, 2.4, 2.5 |
+| Of flushes, compaction and uploads | 1.8, 1.6, 1.7 | 1.8, 1.7, 1.8 |
+| Of the disk threads and the upkeep of memory | 0.6, 0.5, 0.5 | 0.6, 0.6, 0.6 |
+| Disk reads a second | 35,000, 32,000, 32,000 | 36,000, 33,000, 33,000 |
+| Written to the disk, MB/s | 107, 109, 105 | 113, 110, 113 |
+| Uploaded, GB | 144, 145, 145 | 144, 145, 147 |
+| The WAL's lag at the p99, ms | 19, 17, 16 | 16, 14, 14 |
+| The p99 of the calm seconds, ms, and their share | 2.43 (86%), 0.82 (100%), 0.81 (100%) | 1.22 (99%), 0.81 (98%), 0.86 (91%) |
+
+**The worst second has become much worse, even on a calm host, and the cause is not known.** Three changes between the builds
+could stall a read thread: [groups of locked buckets](packing-appends.md#what-it-costs), one read thread fewer, and the
+[joining of huge pages](what-upkeep-wasted.md). None has been switched off in turn. The profile and the slow seconds below are
+those of `d55384f6`.
 
 ## Computing, sending, disk and waiting
 
@@ -119,8 +127,8 @@ two runs of three they were still rising by up to 1,300 in each 30 s. Nothing lo
 
 ## What stands in the way
 
-- **The read threads** take 4.8 to 5.6 cores against a floor of 1.7 for hits. Their sockets alone take 2.0.
-- **The WAL** takes over four cores in ingest, flushes and compaction, against a floor of 1.1.
-- **A busy host.** Every run of an earlier build from which it withheld 0.4 cores or more failed reads. `d55384f6` has not met one.
-- **`real-steady`** failed 1.1 of 13.5 million reads with its peak cut to 40 s, on a build between `f6965600` and `56ecb50b` with 0.05
-  cores withheld. Ingest fell 14 s behind while the disk was fast. The load tool was itself 76 ms late at the p99.
+- **The read threads** take 4.6 to 5.5 cores against a floor of 1.7 for hits. Their sockets alone take 2.0, and
+  [each miss about 40 µs](resting-between-rounds.md).
+- **The WAL** takes about four cores in ingest, flushes and compaction, against a floor of 1.1.
+- **A very busy host.** Shortened runs of builds between those two failed no read with 0.7 and 1.5 cores withheld, and millions with 2.8 or more.
+- **`real-steady`** [needs more cores than the log has](packing-appends.md#rows-need-more-of-the-cores). The whole workload failed reads at `5d50e4d0`.
