@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewell_auth::Credentials;
-use tidewell_client::{Client, Tenant};
+use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_postgres::{FileSystem, Label, Options, check_fuse, durable_position, read_label};
 use tidewell_protocol::http::{CreateTenant, Point};
 use tidewell_types::{ErrorCode, Lsn, TenantName};
@@ -82,7 +82,8 @@ pub async fn run(args: Args) -> Result<()> {
     let point = point(args.lsn, args.at.as_deref())?;
     let options = Options {
         url: args.connect.url().into(),
-        client: args.connect.options()?,
+        // A file system shows only durable WAL and its own.
+        client: ClientOptions { checks_undurable_wal: false, ..args.connect.options()? },
         tenant: args.tenant.clone(),
         cache_bytes: (args.cache_mb as usize) << 20,
         patience: args.patience,

@@ -102,6 +102,7 @@ impl IdLookup {
             deadline: self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST),
             network: authority.as_deref().map(trusting).transpose()?.unwrap_or_default(),
             credentials: Credentials::of(keyring.issue(&claims)?)?,
+            checks_undurable_wal: false,
             ..ClientOptions::default()
         };
         match Client::new(url, options)?.tenant(name).state().await {

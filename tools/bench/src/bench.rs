@@ -15,7 +15,7 @@ use crate::drive::{
 };
 use crate::machine::{
     Cores, DiskThrottle, Scratch, default_data_parent, find_room, pin_thread,
-    require_memory_for_load,
+    require_memory_for_load, touch_memory_of_store,
 };
 use crate::plan::Plan;
 use crate::progress::Progress;
@@ -76,6 +76,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
     let data_parent = own.data_dir.clone().unwrap_or_else(default_data_parent);
     let store_parent = find_room(&plan, &data_parent, own.store_dir.as_deref())?;
     let (data, store) = (Scratch::within(&data_parent)?, Scratch::within(&store_parent)?);
+    touch_memory_of_store(&plan, store.path())?;
 
     let run = Arc::new(Run::new(plan, Progress::new()));
     if !cores.pinned() {

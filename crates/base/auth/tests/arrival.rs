@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_auth::serving::{Budget, Lease};
+use tidewell_auth::serving::{Budget, BudgetLease};
 use tidewell_auth::{CallerId, Scope};
 use tokio_util::sync::CancellationToken;
 
@@ -11,7 +11,7 @@ const BUDGET_BYTES: u64 = 192 << 20;
 const TRIES: usize = 1000;
 
 /// A lease that has grown by so many pieces of this size, unless one was refused.
-fn receive(budget: &Budget, tenant: &str, pieces: usize, piece_mib: u64) -> Option<Lease> {
+fn receive(budget: &Budget, tenant: &str, pieces: usize, piece_mib: u64) -> Option<BudgetLease> {
     let mut lease = budget
         .lease(&CallerId::from(Scope::Write(tenant.parse().unwrap())), CancellationToken::new());
     (0..pieces).try_for_each(|_| lease.grow(piece_mib << 20)).ok().map(|()| lease)
@@ -97,7 +97,7 @@ struct Sender {
 }
 
 struct Frame {
-    lease: Lease,
+    lease: BudgetLease,
     eviction: CancellationToken,
     is_refused: bool,
     sent_bytes: u64,

@@ -494,6 +494,10 @@ pub struct RouteAnswer {
     /// Set while the owner cannot reach the object store, so that nothing becomes durable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub storeless: bool,
+    /// Set by a controller without etcd, or one that may have replaced such a controller. Both may be
+    /// running, and each knows only of the successors that it has chosen itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lone: bool,
 }
 
 /// The query of `POST /v1/routes`.

@@ -37,8 +37,9 @@ pub fn prefetch_for_writing(address: usize) {
 
 /// Hints that are given together.
 ///
-/// A hint ends only when its address has been translated, which is most of the wait, and an atomic
-/// operation waits for every earlier hint. So code that takes locks notes its hints here.
+/// A hint ends only when its address has been translated, which is most of the wait. An atomic operation
+/// waits for every earlier hint, and the processor runs only a few hundred instructions ahead of one. So
+/// hints overlap only if nothing lies between them, and code that works out addresses notes them here.
 pub struct PrefetchBatch {
     /// Addresses and lengths.
     ranges: [(usize, usize); 64],
@@ -70,11 +71,21 @@ impl PrefetchBatch {
 
     /// Gives the hints that have been noted, beginning with the first line of each.
     pub fn issue(&mut self) {
+        self.issue_by(fetch);
+    }
+
+    /// The same for memory that is about to be [written](prefetch_for_writing).
+    pub fn issue_for_writing(&mut self) {
+        self.issue_by(prefetch_for_writing);
+    }
+
+    #[inline]
+    fn issue_by(&mut self, hint: impl Fn(usize)) {
         let ranges = &self.ranges[..std::mem::take(&mut self.count)];
-        ranges.iter().for_each(|&(address, _)| fetch(address));
+        ranges.iter().for_each(|&(address, _)| hint(address));
         for &(address, bytes) in ranges {
             let second_line = (address | (LINE_BYTES - 1)) + 1;
-            prefetch_memory_at(second_line, (address + bytes).saturating_sub(second_line));
+            (second_line..address + bytes).step_by(LINE_BYTES).for_each(&hint);
         }
     }
 }

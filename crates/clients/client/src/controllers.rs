@@ -5,7 +5,7 @@
 //! elsewhere. The cluster has then been replaced, as by a restore. For a client without handles, one
 //! such URL is enough if all the others fail. A handle never leaves its cluster; see `tenant`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +15,10 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{ClusterId, Error, ErrorCode};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::http::{Call, Http};
+use crate::liveness::Liveness;
 
 /// How often a controller that seems to be down is tried, and how long it then has to answer.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,6 +32,8 @@ pub(crate) struct Controllers {
     http: Http,
     home: Arc<Mutex<Option<HomeCluster>>>,
     handles: Arc<CountedHandle>,
+    /// By origin, since a redirect can lead to a controller that is not among the `peers`.
+    liveness: Arc<Mutex<BTreeMap<String, Arc<Liveness>>>>,
 }
 
 /// Each handle that has reached a tenant holds a clone. A client and its sessions share the first.
@@ -55,6 +58,7 @@ impl Controllers {
             http,
             home: Arc::default(),
             handles: Arc::default(),
+            liveness: Arc::default(),
         }
     }
 
@@ -63,6 +67,7 @@ impl Controllers {
         Controllers {
             home: self.home.clone(),
             handles: self.handles.clone(),
+            liveness: self.liveness.clone(),
             ..Controllers::new(self.peers.clone(), http)
         }
     }
@@ -142,7 +147,9 @@ impl Controllers {
         };
         self.note_cluster_at(controller, answer.as_ref().err());
         if answer.is_ok() {
-            self.peers.prefer(asked.lock().as_str());
+            let asked = asked.lock();
+            self.peers.prefer(asked.as_str());
+            self.liveness_of(&asked.origin().ascii_serialization()).note_answer();
         }
         // A cluster with other keys refuses the token before it looks at the query.
         if answer.as_ref().is_err_and(|it| {
@@ -157,20 +164,28 @@ impl Controllers {
     /// It must be the very one that has the call: the others may have a new leader by now.
     /// A lone controller is waited for, unless it has redirected the call to another.
     async fn silence(&self, asked: &Mutex<Url>) {
-        let quick = Call::new(Method::GET, "/healthz");
+        // Like a lookup, it does not queue behind the calls of sessions.
+        let token = self.http.credentials.token(None);
+        let quick = Call::new(Method::GET, "/healthz").looking_up_with(token);
+        let mut quiet_since = Instant::now();
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep_until(quiet_since + CHECK_INTERVAL).await;
             let controller = asked.lock().origin().ascii_serialization();
             if matches!(self.peers.urls(), [only] if is_at(only, &controller)) {
+                quiet_since = Instant::now();
                 continue;
             }
-            if timeout(CHECK_TIMEOUT, self.http.follow::<IgnoredAny>(&quick, &controller))
-                .await
-                .is_err()
-            {
-                return;
+            let probe = self.http.follow::<IgnoredAny>(&quick, &controller);
+            let liveness = self.liveness_of(&controller);
+            match liveness.answer_after(quiet_since, probe, CHECK_TIMEOUT).await {
+                Some(answered_at) => quiet_since = answered_at,
+                None => return,
             }
         }
+    }
+
+    fn liveness_of(&self, origin: &str) -> Arc<Liveness> {
+        self.liveness.lock().entry(origin.to_owned()).or_default().clone()
     }
 }
 

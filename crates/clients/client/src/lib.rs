@@ -36,6 +36,7 @@
 //! thread a current-thread runtime and a `Client` of its own: clients share nothing. To serve
 //! many users on few sockets, give each a [session](Client::session) of one client instead.
 
+mod adaptive_lifo;
 mod attempts;
 mod backoff;
 mod changed_pages;
@@ -43,10 +44,10 @@ mod changes;
 mod client;
 mod connection;
 mod controllers;
-mod fair_queue;
 mod generation_floor;
 mod http;
 mod lists;
+mod liveness;
 mod operator;
 mod options;
 mod pool;

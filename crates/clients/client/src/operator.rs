@@ -163,7 +163,7 @@ impl Tenant {
         self.confirmed_owner(Instant::now() + self.context.deadline).await?;
         // A short wait, so that the refusal of a position that never comes arrives in time.
         let call = self.call(Method::GET, &format!("/pages/{page}/explain?lsn={lsn}&wait_ms=1000"));
-        self.ask_owner(call, |answer: &Explanation| Some(answer.generation)).await
+        self.ask_about_wal(call, |it: &Explanation| Some(it.generation), |_| Some(lsn)).await
     }
 
     /// The last entry that is dated at or before a time, in milliseconds since 1970. It may not be
@@ -219,7 +219,7 @@ impl Tenant {
         &self,
         call: Call,
         generation_of: fn(&T) -> Option<Generation>,
-        undurable_of: fn(&T) -> Option<Lsn>,
+        undurable_of: impl Fn(&T) -> Option<Lsn> + Copy,
     ) -> Result<T, Error> {
         self.ask_owner_in(&Attempts::default(), call, generation_of, undurable_of).await
     }
@@ -229,7 +229,7 @@ impl Tenant {
         attempts: &Attempts,
         call: Call,
         generation_of: fn(&T) -> Option<Generation>,
-        undurable_of: fn(&T) -> Option<Lsn>,
+        undurable_of: impl Fn(&T) -> Option<Lsn> + Copy,
     ) -> Result<T, Error> {
         let deadline = self.context.deadline_of(&call);
         let call = &call;

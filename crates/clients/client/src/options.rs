@@ -27,6 +27,10 @@ pub struct ClientOptions {
     pub network: Network,
     /// Its tokens, which may be added and renewed while it runs. The default is none.
     pub credentials: Credentials,
+    /// Whether calls such as `marks` and `state` make sure that the undurable WAL which they report is
+    /// no replaced owner's. That takes requests, and can wait out an outage of the store. A program that
+    /// reads only durable WAL and its own may turn it off. The default is `true`.
+    pub checks_undurable_wal: bool,
 }
 
 impl Default for ClientOptions {
@@ -40,6 +44,7 @@ impl Default for ClientOptions {
             seed: 0,
             network: Network::default(),
             credentials: Credentials::default(),
+            checks_undurable_wal: true,
         }
     }
 }

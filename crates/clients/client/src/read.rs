@@ -184,6 +184,7 @@ impl Tenant {
         &self,
         owner: &Owner,
         generation: Generation,
+        lsn: Lsn,
         deadline: Instant,
         timing: Timing,
     ) -> Result<(), Setback> {
@@ -192,7 +193,7 @@ impl Tenant {
             return Err(self.unsure().into());
         }
         self.accept(owner, generation)?;
-        self.check_owner(owner, generation, true, timing).await
+        self.check_owner(owner, generation, lsn, true, timing).await
     }
 
     async fn read_part(
@@ -216,8 +217,14 @@ impl Tenant {
             match self.send_above(at.generation, &owner, read, timing).await? {
                 Response::Pages(answer) if answer.iter().len() == pages.len() => {
                     if at.generation == Generation(0) && !answer.is_durable() {
-                        Box::pin(self.confirm_owner(&owner, answer.generation, deadline, timing))
-                            .await?;
+                        Box::pin(self.confirm_owner(
+                            &owner,
+                            answer.generation,
+                            at.lsn,
+                            deadline,
+                            timing,
+                        ))
+                        .await?;
                     }
                     Ok(answer)
                 }

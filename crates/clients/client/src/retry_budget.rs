@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use crate::fair_queue::{FairQueue, Origin, QueueKey};
+use crate::adaptive_lifo::{AdaptiveLifo, Origin, QueueKey};
 
 /// How many successes earn one token. The bucket counts in successes.
 const SUCCESSES_PER_TOKEN: u64 = 10;
@@ -63,7 +63,7 @@ pub(crate) struct RetryBudget {
 #[derive(Debug)]
 struct State {
     bucket: TokenBucket,
-    waiting: FairQueue<oneshot::Sender<()>>,
+    waiting: AdaptiveLifo<oneshot::Sender<()>>,
     serial: u64,
 }
 
@@ -79,7 +79,7 @@ impl Drop for Queued<'_> {
 impl RetryBudget {
     pub fn new() -> Self {
         let bucket = TokenBucket { credit: TokenBucket::CAPACITY, refilled_at: Instant::now() };
-        let state = Mutex::new(State { bucket, waiting: FairQueue::default(), serial: 0 });
+        let state = Mutex::new(State { bucket, waiting: AdaptiveLifo::default(), serial: 0 });
         RetryBudget { state, is_full: AtomicBool::new(true), timekeeper: Default::default() }
     }
 
@@ -132,7 +132,7 @@ mod tests {
     use tokio::task::unconstrained;
 
     use super::*;
-    use crate::fair_queue::TURNS_PER_OLDEST;
+    use crate::adaptive_lifo::TURNS_PER_OLDEST;
 
     type Waiter<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
 

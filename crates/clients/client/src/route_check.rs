@@ -2,7 +2,8 @@
 //!
 //! A check waits for the controller unless that is known to be down. The first check that fails
 //! starts a probe in the background, and while the probe runs, no handle of the client waits.
-//! WAL that is not durable is then vouched for by the bucket.
+//! WAL that is not durable is then vouched for by the bucket. So it always is under a lone controller,
+//! which cannot know whether another has replaced it.
 
 use std::sync::Arc;
 
@@ -120,7 +121,7 @@ impl Tenant {
         lsn: Lsn,
         deadline: Instant,
     ) -> Result<(), Setback> {
-        if *self.whereabouts.checked_wal.lock() >= (generation, lsn) {
+        if !self.context.checks_undurable_wal || self.is_checked(generation, lsn) {
             return Ok(self.accept(owner, generation)?);
         }
         let silent_from = Instant::now() + CHECK_TIMEOUT;
@@ -139,23 +140,43 @@ impl Tenant {
             let (now, wait) = (Instant::now(), tenant.context.deadline.max(CHECK_TIMEOUT));
             let deadline = now + wait + SLOW_CALL;
             let timing = Timing { began: now, started: now, wait, deadline, was_overloaded: false };
-            tenant.check_owner(&owner, generation, is_route_confirmed, timing).await?;
+            tenant.check_owner(&owner, generation, lsn, is_route_confirmed, timing).await?;
             tenant.note_checked(generation, lsn);
             Ok(())
         });
         timeout_at(deadline, proof).await.ok().and_then(Result::ok).ok_or(Setback::TimedOut)?
     }
 
-    /// Has the owner of `generation` rule out the successors that the controller cannot know of.
+    /// Has the owner of `generation` rule out the successors that the controller cannot know of, before
+    /// the WAL up to `lsn` is shown.
     pub(crate) async fn check_owner(
         &self,
         owner: &Owner,
         generation: Generation,
+        lsn: Lsn,
         is_route_confirmed: bool,
         timing: Timing,
     ) -> Result<(), Setback> {
-        ask_for_marks(self, owner, Operation::CheckOwner { is_route_confirmed }, timing).await?;
-        Ok(self.accept(owner, generation)?)
+        let ask = |is_route_confirmed| {
+            ask_for_marks(self, owner, Operation::CheckOwner { is_route_confirmed }, timing)
+        };
+        let is_in_doubt = is_route_confirmed && self.doubts_controller();
+        // The first answer needs no store, so that durable WAL can be shown in an outage.
+        let marks = ask(is_route_confirmed).await?;
+        self.accept(owner, generation)?;
+        if is_in_doubt && lsn > marks.durable.lsn && !self.is_checked(generation, lsn) {
+            ask(false).await?;
+            self.accept(owner, generation)?;
+            self.note_checked(generation, lsn);
+        }
+        Ok(())
+    }
+
+    /// Whether the controller that has confirmed the route may be a lone one. A server's unconfirmed
+    /// answer may have come since, which does not tell.
+    fn doubts_controller(&self) -> bool {
+        let route = self.whereabouts.last_route.lock();
+        route.as_ref().is_none_or(|it| it.lone || it.unconfirmed)
     }
 
     /// As [`Tenant::check_undurable`], for marks.
@@ -169,6 +190,10 @@ impl Tenant {
             self.check_undurable(owner, marks.generation, marks.ingested.lsn, deadline).await?;
         }
         Ok(marks)
+    }
+
+    fn is_checked(&self, generation: Generation, lsn: Lsn) -> bool {
+        *self.whereabouts.checked_wal.lock() >= (generation, lsn)
     }
 
     pub(crate) fn note_checked(&self, generation: Generation, lsn: Lsn) {

@@ -29,9 +29,9 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::adaptive_lifo::TenantId;
 use crate::backoff::Backoff;
 use crate::controllers::Controllers;
-use crate::fair_queue::TenantId;
 use crate::http::{Call, Http};
 use crate::pool::Pools;
 use crate::routes::{Answer, Owner, Whereabouts};
@@ -376,6 +376,7 @@ mod tests {
             unconfirmed: false,
             tenant_id: None,
             storeless: false,
+            lone: false,
         });
         tenant.store_answer(1, &answer, &pools);
         let owner = tenant.owner().unwrap();

@@ -18,8 +18,8 @@ use tidewell_types::{ClusterId, Error, Generation, Lsn, TenantName};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::adaptive_lifo::TenantId;
 use crate::connection::{Connection, ConnectionError};
-use crate::fair_queue::TenantId;
 use crate::pool::{Lane, Pool, Pools};
 use crate::retry_budget::RetryBudget;
 use crate::token_groups::Membership;
@@ -440,6 +440,7 @@ pub(crate) mod tests {
             unconfirmed: true,
             tenant_id: None,
             storeless: false,
+            lone: false,
         });
         tenant.store_answer(2, &answer, &pools);
         assert_eq!(*observer.saw_confirmed_route.lock(), Some(false));
@@ -454,6 +455,7 @@ pub(crate) mod tests {
             unconfirmed: false,
             tenant_id: None,
             storeless: false,
+            lone: false,
         });
         tenant.store_answer(1, &answer, &Pools::new(&ClientOptions::default()));
         tenant.forget_owner();

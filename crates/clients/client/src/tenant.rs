@@ -24,10 +24,10 @@ use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, Tenan
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::adaptive_lifo::Origin;
 use crate::backoff::Backoff;
 use crate::connection::{Connection, ConnectionError, ReadOptions, transfer_time};
 use crate::controllers::CountedHandle;
-use crate::fair_queue::Origin;
 use crate::http::Call;
 use crate::options::ClientOptions;
 use crate::route_check::CircuitBreaker;
@@ -56,13 +56,21 @@ pub(crate) struct Context {
     pub breaker: Arc<CircuitBreaker>,
     pub deadline: Duration,
     pub work_deadline: Duration,
+    pub checks_undurable_wal: bool,
 }
 
 impl Context {
     pub fn new(router: Router, options: &ClientOptions) -> Self {
         let (router, backoff) = (Arc::new(router), Arc::new(Backoff::new(options.seed)));
-        Context { router, backoff, breaker: Arc::default(), deadline: NEVER, work_deadline: NEVER }
-            .with_deadlines(options.deadline, options.work_deadline)
+        let context = Context {
+            router,
+            backoff,
+            breaker: Arc::default(),
+            deadline: NEVER,
+            work_deadline: NEVER,
+            checks_undurable_wal: options.checks_undurable_wal,
+        };
+        context.with_deadlines(options.deadline, options.work_deadline)
     }
 
     pub fn with_deadlines(self, deadline: Duration, work_deadline: Duration) -> Self {

@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tidewell_client::{LogWriter, Tenant};
 use tidewell_types::{ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, timeout};
@@ -60,7 +59,7 @@ impl Committer {
                 unflushed_bytes += entry[0].encoded_bytes();
                 while !self.writer.try_append_all(&entry).map_err(|why| self.verdict(why))? {
                     let progressed = self.shared.progressed.notified();
-                    self.begin_flush();
+                    self.writer.begin_flush();
                     progressed.await;
                 }
             }
@@ -71,7 +70,7 @@ impl Committer {
             }
             if self.shared.state.lock().wanted_lsn > flushed_lsn.max(progress.durable.lsn) {
                 (flushed_lsn, unflushed_bytes) = (progress.appended.lsn, 0);
-                self.begin_flush();
+                self.writer.begin_flush();
             }
             // The writer's tasks share this thread, and should send the entry before the next diff.
             tokio::task::yield_now().await;
@@ -82,12 +81,6 @@ impl Committer {
         while !holds(&self.shared.state.lock()) {
             self.shared.work.notified().await;
         }
-    }
-
-    /// The append that is about to be sent carries the request. The server overlaps large flushes,
-    /// and joins the small ones that arrive during another.
-    fn begin_flush(&self) {
-        _ = self.writer.flush().now_or_never();
     }
 
     async fn note_durable(&self) -> Result<Infallible, Error> {

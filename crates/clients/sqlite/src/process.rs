@@ -62,6 +62,8 @@ impl Process {
         let options = ClientOptions {
             seed: process::id().into(),
             network: network.unwrap_or_default(),
+            // A snapshot has only durable commits.
+            checks_undurable_wal: false,
             ..ClientOptions::default()
         };
         let client = Client::new(&address.url, options)?;

@@ -120,7 +120,8 @@ impl Candidate {
         let closed = self.stopped.child_token();
         let records = storage.load().await?;
         tracing::info!(tenants = records.tenants.len(), servers = records.servers.len(), "leading");
-        let placement = Placement::new(records, self.policy.clone(), Instant::now());
+        let mut placement = Placement::new(records, self.policy.clone(), Instant::now());
+        placement.may_have_rival = self.claimant.lock().may_have_rival();
         let ledger = Arc::new(Ledger::new(placement, lease.clone(), closed.clone()));
 
         let lifecycle = Arc::new(Lifecycle {

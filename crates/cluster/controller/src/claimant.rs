@@ -15,21 +15,29 @@ pub(crate) struct Claimant {
     pub(crate) is_alone: bool,
     nonce: u32,
     own: Option<Claim>,
+    has_listed: bool,
     is_replaced: bool,
 }
 
 impl Claimant {
     pub(crate) fn new(cluster: ClusterId, is_alone: bool, nonce: u32) -> Claimant {
-        Claimant { cluster, is_alone, nonce, own: None, is_replaced: false }
+        Claimant { cluster, is_alone, nonce, own: None, has_listed: false, is_replaced: false }
     }
 
     pub(crate) fn is_replaced(&self) -> bool {
         self.is_replaced
     }
 
+    /// Whether a controller outside its etcd may be attaching tenants too. Nothing shows that a lone
+    /// predecessor has stopped, so this lasts for as long as the bucket has a claim.
+    pub(crate) fn may_have_rival(&self) -> bool {
+        self.is_alone || !self.has_listed || self.own.is_some()
+    }
+
     /// Takes in a listing of `revoked/`, and leaves in it only what may be removed. It returns a
     /// claim that must be stored before that removal, unless the bucket has it already.
     pub(crate) fn review(&mut self, listed: &mut Vec<RevocationId>) -> Option<Revocation> {
+        self.has_listed = true;
         let claims =
             Vec::from_iter(listed.iter().filter_map(|&id| Claim::from_id(id, self.cluster)));
         let rival = claims.iter().filter(|&&it| Some(it) != self.own).map(|it| it.number).max();
@@ -92,14 +100,16 @@ mod tests {
     #[test]
     fn controllers_on_etcd_store_no_claim_of_their_own_accord_and_never_give_way() {
         let (mut elected, bucket) = (Claimant::new(CLUSTER, false, 1), &mut Vec::new());
+        assert!(elected.may_have_rival());
         check(&mut elected, bucket);
-        assert!(bucket.is_empty());
+        assert!(bucket.is_empty() && !elected.may_have_rival());
         for nonce in [2, 3] {
             let mut lone = Claimant::new(CLUSTER, true, nonce);
             check(&mut lone, bucket);
             check(&mut elected, bucket);
             check(&mut lone, bucket);
             assert_eq!((lone.is_replaced(), elected.is_replaced()), (true, false));
+            assert!(elected.may_have_rival());
         }
     }
 }

@@ -61,6 +61,8 @@ const NAMES_AT_ONCE: usize = 8192;
 
 pub(crate) struct Placement {
     policy: Policy,
+    /// Whether the cluster has had a lone controller, as far as this one can tell. Its routes tell clients.
+    pub(crate) may_have_rival: bool,
     random: fastrand::Rng,
     /// Until then no unknown name is read or attached, so that its owner has time to claim it.
     claims_end: Instant,
@@ -113,6 +115,7 @@ impl Placement {
             suspensions: SuspendDetector::new(policy.machine_clocks),
             history: History::new((policy.clock)()),
             policy,
+            may_have_rival: false,
             generation_floor: Generation(0),
             tenants: BTreeMap::new(),
             revocations: Revocations::default(),

@@ -123,6 +123,8 @@ impl Revoker {
         // This fails unless the controller still leads, so the listing has none of a successor's.
         self.ledger.with(|placement| listed.retain(|&id| !placement.has_revocation(id))).await?;
         let claim = claimant.lock().review(&mut listed);
+        let may_have_rival = claimant.lock().may_have_rival();
+        self.ledger.with(|placement| placement.may_have_rival = may_have_rival).await?;
         if let Some(claim) = claim {
             self.servers.write_revocation(&run, &claim).await?;
         }

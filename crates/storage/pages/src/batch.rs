@@ -9,7 +9,7 @@
 //! waited for, so two groups cannot deadlock.
 
 use smallvec::SmallVec;
-use tidewell_resources::{prefetch_for_writing, prefetch_memory};
+use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
@@ -107,24 +107,23 @@ impl PageTable {
     ) -> Inserted {
         let (mut inserted, mut group) = (Inserted::default(), Group::default());
         let (mut rest, mut bases) = (&batch.changes[..], batch.bases.into_iter());
-        self.prefetch_buckets(rest);
+        let hints = &mut PrefetchBatch::default();
+        self.note_buckets(rest, hints);
+        hints.issue_for_writing();
         while !rest.is_empty() {
             inserted.memory_bytes += self.lock_group(rest, &mut group) as u64;
             let changes;
             (changes, rest) = rest.split_at(group.leaves.len());
             for (at, change) in changes.iter().enumerate() {
-                prefetch_memory(group.entry(at, change.page));
+                hints.add(group.entry(at, change.page));
             }
-            self.prefetch_buckets(rest);
-            // The tails of the next few changes are on their way while one is copied.
-            let ahead = changes.len().min(GROUP_RECORDS / 2);
-            for (at, change) in changes[..ahead].iter().enumerate() {
-                prefetch_tail(group.entry(at, change.page), change);
+            self.note_buckets(rest, hints);
+            hints.issue_for_writing();
+            for (at, change) in changes.iter().enumerate() {
+                note_tail(group.entry(at, change.page), change, hints);
             }
+            hints.issue_for_writing();
             for (at, &Change { page, lsn, start, record_bytes, is_base }) in (0..).zip(changes) {
-                if let Some(coming) = changes.get(at + ahead) {
-                    prefetch_tail(group.entry(at + ahead, coming.page), coming);
-                }
                 let entry = group.entry(at, page);
                 if entry.changed_at <= since {
                     changed.extend([ChangedPage { page, earlier_end: entry.newest.tail_end() }]);
@@ -151,9 +150,9 @@ impl PageTable {
         inserted
     }
 
-    fn prefetch_buckets(&self, changes: &[Change]) {
+    fn note_buckets(&self, changes: &[Change], hints: &mut PrefetchBatch) {
         for change in changes.iter().take(GROUP_RECORDS) {
-            prefetch_for_writing(std::ptr::from_ref(self.bucket(LeafNo::of(change.page))).addr());
+            hints.add(self.bucket(LeafNo::of(change.page)));
         }
     }
 
@@ -188,10 +187,10 @@ impl PageTable {
 }
 
 #[inline]
-fn prefetch_tail(entry: &Entry, change: &Change) {
+fn note_tail(entry: &Entry, change: &Change, hints: &mut PrefetchBatch) {
     match &entry.newest.tail {
-        _ if change.is_base => entry.older_spans().map_or((), prefetch_memory),
-        Some(tail) => tail.prefetch_append(HEADER_BYTES + usize::from(change.record_bytes)),
+        _ if change.is_base => entry.older_spans().map_or((), |older| hints.add(older)),
+        Some(tail) => tail.note_append(HEADER_BYTES + usize::from(change.record_bytes), hints),
         None => {}
     }
 }

@@ -16,6 +16,7 @@ use tidewell_types::Lsn;
 
 use crate::entry::Entry;
 use crate::pool::{Leaves, PagePool, position_in};
+use crate::prefetch::prefetch_older_spans;
 use crate::span::{Base, Span};
 
 /// The threshold settles where the hand passes one candidate for each so many bytes that it frees. That is
@@ -147,6 +148,7 @@ impl PagePool {
         let spilled = if owner.spill.get().is_some() { flushed } else { Lsn(u64::MAX) };
         let imaged = spilled.min(Lsn(owner.imaging.load(Acquire)));
         let has_flushed_tails = owner.tails.lock().bytes() > 0;
+        prefetch_older_spans(entries);
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
         let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);

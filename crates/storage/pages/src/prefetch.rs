@@ -3,7 +3,7 @@
 //! A page is three dependent loads away: its bucket, its entry and its bytes. A load that is waited
 //! for alone takes about 300 ns, and one among many a tenth of that.
 
-use tidewell_resources::{PrefetchBatch, prefetch_for_writing};
+use tidewell_resources::{PrefetchBatch, prefetch_for_writing, prefetch_memory};
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
@@ -41,6 +41,17 @@ pub fn prefetch<'a, T>(
     for (table, page, more) in pages {
         look_at(table, page, |entry| hint(entry, more, batch));
     }
+    batch.issue();
+}
+
+/// Hints at `entries`, then at their lists of older spans, and then at the first spans of those.
+pub fn prefetch_older_spans(entries: &[Entry]) {
+    prefetch_memory(entries);
+    let lists = || entries.iter().filter_map(Entry::older_spans);
+    let batch = &mut PrefetchBatch::default();
+    lists().for_each(|list| batch.add(list));
+    batch.issue();
+    lists().map(|list| list.as_slices().0).for_each(|all| batch.add(&all[..all.len().min(4)]));
     batch.issue();
 }
 

@@ -16,7 +16,7 @@ mod top;
 mod usage;
 
 use anyhow::Result;
-use tidewell_client::{Client, Tenant};
+use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
 use tidewell_types::{Error, Lsn, ServerId, TenantName, TenantSettings};
 
@@ -129,7 +129,11 @@ enum Action {
 }
 
 pub async fn run(Args { action, connect }: Args) -> Result<()> {
-    let (client, format) = (connect.client().await?, connect.format);
+    // The others show only a tenant's state, which an operator needs in an outage of the store too.
+    let shows_wal =
+        matches!(action, Action::LsnAt(_) | Action::ChangedPages(_) | Action::Commits(_));
+    let options = ClientOptions { checks_undurable_wal: shows_wal, ..connect.options()? };
+    let (client, format) = (connect.client_with(options).await?, connect.format);
     let state = match action {
         Action::List(args) => return list::run(&client, args, format).await,
         Action::Top(args) => return top::run(&client, args, format).await,

@@ -241,3 +241,14 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
     assert_eq!(stranger.route().await.unwrap().server, ServerId(0));
     shop.assert_exact().await;
 }
+
+#[tokio::test]
+async fn a_leader_on_etcd_does_not_make_clients_pay_for_head_checks() {
+    let Site { rig, .. } = &Site::start(1, 1).await;
+    let shop = rig.create("shop", 0).await;
+    let is_trusted = async || {
+        let tenant = rig.new_client().tenant(shop.tenant.name());
+        tenant.route().await.is_ok() && !tenant.last_route().unwrap().lone
+    };
+    eventually("the leader has found no claim in the bucket", is_trusted).await;
+}

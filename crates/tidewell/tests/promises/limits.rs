@@ -96,8 +96,8 @@ async fn a_full_tenant_stays_full_on_every_owner_until_a_drop_and_its_horizon_sh
     let shop = rig.create("shop", 0).await;
     limit(&shop, [0, 0, 100_000]).await;
     let tip = shop.owner().await.append(shop.tip, &images(1..=13)).await.unwrap().ingested;
-    rig.store().set_faults(&outage()).await.unwrap();
     let hurried = shop.owner().await.waiting(Duration::from_millis(50));
+    rig.store().set_faults(&outage()).await.unwrap();
     let code = refusal(hurried.append(tip, &images(14..=14)).await);
     // It is `full` if the flush timer came before the outage. Both say that nothing was changed.
     assert!(matches!(code, ErrorCode::Overloaded | ErrorCode::Full), "{code}");

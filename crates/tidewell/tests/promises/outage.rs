@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 
-use crate::rig::{A_MOMENT, Rig, durable, eventually, ingested, outage, refusal};
+use crate::rig::{A_MOMENT, PATIENCE, Rig, durable, eventually, ingested, outage, refusal};
 
 #[tokio::test]
 async fn in_an_outage_reads_are_refused_or_exact() {
@@ -18,10 +19,14 @@ async fn in_an_outage_reads_are_refused_or_exact() {
     warm.save_layered().await;
     rig.store().set_faults(&outage()).await.unwrap();
     // These lie in memory, over pages that are out of reach.
-    cold.append(5).await;
-    warm.append(5).await;
+    let owner = cold.owner().await;
+    cold.append_at(&owner, 5).await;
+    // Under a lone controller, only its writer is shown such WAL in an outage.
+    let writer = warm.tenant.open_writer(Default::default()).await.unwrap();
+    writer.append_all(&warm.compose(5)).await.unwrap();
+    writer.wait_ingested(warm.tip.lsn).await.unwrap();
 
-    let (mut owner, pages) = (cold.owner().await.waiting(A_MOMENT), cold.author.pages());
+    let (mut owner, pages) = (owner.waiting(A_MOMENT), cold.author.pages());
     owner.patience = Duration::from_secs(3);
     let positions: Vec<_> = (0..=cold.tip.lsn.0).rev().step_by(9).map(Lsn).collect();
     let answers = join_all(positions.iter().map(|&lsn| owner.read(lsn, &pages))).await;
@@ -41,7 +46,10 @@ async fn in_an_outage_reads_are_refused_or_exact() {
 #[tokio::test]
 async fn in_an_outage_ingest_is_held_back_and_never_dropped() {
     let bound = ["--max-undurable-mb", "4"].map(String::from);
-    let rig = Rig::start_with(1, |options| options.servers[0].args.extend(bound)).await;
+    let mut rig = Rig::start_with(1, |options| options.servers[0].args.extend(bound)).await;
+    // It watches the state of WAL that it has not written, as `tidewell tenant show` does.
+    let options = ClientOptions { checks_undurable_wal: false, ..ClientOptions::default() };
+    rig.client = Client::new(&rig.cluster.url(), options).unwrap().with_deadline(PATIENCE);
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(10).await;
     let owner = shop.owner().await;

@@ -78,7 +78,12 @@ async fn a_replaced_owner_that_keeps_its_lease_shows_no_wal_while_the_controller
 
 #[tokio::test]
 async fn undurable_wal_is_reported_while_the_controller_is_frozen() {
-    let rig = Rig::start_with(1, crate::rig::ignore_lease).await;
+    let rig = Rig::start_with(1, |options| {
+        crate::rig::ignore_lease(options);
+        // The flush timer can otherwise come at any moment, and save the WAL that must stay undurable.
+        options.servers[0].args.push("--max-undurable-seconds=1000000".into());
+    });
+    let rig = rig.await;
     let mut shop = rig.create("shop", 0).await;
     let (saved, owner) = (shop.save(10).await, shop.owner().await);
     let [replica, hasty] = [(); 2].map(|()| rig.new_client().tenant(shop.tenant.name()));

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rustix::process::Signal;
-use tidewell_client::WriteLock;
+use tidewell_client::{Client, ClientOptions, WriteLock};
 use tidewell_emulator::{Faults, Hold, HoldId, Method};
 use tidewell_local::Node;
 use tidewell_types::{ErrorCode, Lsn};
 use tokio_util::sync::CancellationToken;
 
 use crate::rig::{Rig, eventually, outage};
-use crate::shell::{BUSY, Shell};
+use crate::shell::{BUSY, PATIENCE, Shell};
 use crate::writers::{NAMES, WAIT_FOR_THE_LOCK, admit, assert_saved, start};
 
 const SERVER: Node = Node::Server(0);
@@ -30,7 +30,10 @@ async fn start_with_held_commit() -> (Rig, HoldId, Shell, Shell) {
 }
 
 pub async fn wait_until_lock_is_held(rig: &Rig, tenant: &str, wanted: bool) {
-    let mut probe = WriteLock::new(rig.tenant(tenant), 1);
+    // Like the extension, the probe must get the lock in an outage, whatever waits for the store.
+    let options = ClientOptions { checks_undurable_wal: false, ..ClientOptions::default() };
+    let client = Client::new(&rig.cluster.url(), options).unwrap().with_deadline(PATIENCE);
+    let mut probe = WriteLock::new(client.tenant(&tenant.parse().unwrap()), 1);
     let is_as_wanted = async || {
         let is_held = probe.acquire(Duration::ZERO).await.unwrap().is_none();
         probe.release().await;

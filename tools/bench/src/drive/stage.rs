@@ -80,6 +80,8 @@ impl Stage {
                 read_connections: ReadConnections::PerServer(connections),
                 log_connections: connections,
                 seed: plan.seed.named("client").at(shard as u64).0,
+                // Its tenants have no other writer, and a server of 0.2.0 lacks the request for that.
+                checks_undurable_wal: false,
                 ..ClientOptions::default()
             })?)
         };

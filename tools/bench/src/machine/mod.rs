@@ -6,6 +6,8 @@ mod scratch;
 mod throttle;
 
 pub use cores::{Cores, pin_thread};
-pub use room::{default_data_parent, find_room, require_disk, require_memory_for_load};
+pub use room::{
+    default_data_parent, find_room, require_disk, require_memory_for_load, touch_memory_of_store,
+};
 pub use scratch::Scratch;
 pub use throttle::DiskThrottle;

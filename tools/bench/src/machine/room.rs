@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use tidewell_types::PAGE_BYTES;
 
 use crate::Error;
@@ -22,6 +24,8 @@ const RECORD_BYTES: f64 = 120.0;
 /// What an empty tenant takes in its server, and again in the store.
 const IDLE_TENANT_MB: f64 = 0.03;
 const SLACK_MB: f64 = 100.0;
+/// Memory is touched through files of this size, so a smaller store gets none.
+const FILE_MB: usize = 2000;
 
 /// Where the servers' directories go by default: somewhere temporary, and on a real disk.
 pub fn default_data_parent() -> PathBuf {
@@ -44,6 +48,21 @@ pub fn find_room(plan: &Plan, data: &Path, chosen: Option<&Path>) -> Result<Path
         None => data,
     };
     needs.check(data, store).map(|()| store.into())
+}
+
+/// Fills and frees the memory that a store in `dir` will take, if that directory is in memory.
+///
+/// A hypervisor may give its guest each page only at the first touch, at under 1 GB/s. That would slow the
+/// store, and is not counted as withheld time.
+pub fn touch_memory_of_store(plan: &Plan, dir: &Path) -> Result<(), Error> {
+    let count = if is_memory(dir) { (Needs::of(plan).store / FILE_MB as f64) as usize } else { 0 };
+    let megabyte = vec![1; MB as usize];
+    let fill = |_| {
+        let mut file = tempfile::tempfile_in(dir)?;
+        (0..FILE_MB).try_for_each(|_| file.write_all(&megabyte)).map(|()| file)
+    };
+    let files: io::Result<Vec<_>> = (0..count).into_par_iter().map(fill).collect();
+    files.map(drop).map_err(Error::file(dir))
 }
 
 /// Checks that there is memory for the tool, when the cluster is elsewhere.

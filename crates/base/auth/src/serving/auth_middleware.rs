@@ -36,7 +36,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use super::budget::{Budget, Lease};
+use super::budget::{Budget, BudgetLease};
 use super::connection_limiter::{ConnectionLimiter, ConnectionPermit};
 use super::crc_layer::{Transport, check_crcs};
 use super::early_refusal::{closing, refuse_and_close};
@@ -252,10 +252,14 @@ impl AuthMiddleware {
 }
 
 /// The same answer of so many `bytes`, which `lease` pays for until it has been sent.
-async fn charged(response: Response, bytes: u64, mut lease: Lease) -> Result<Response, Error> {
+async fn charged(
+    response: Response,
+    bytes: u64,
+    mut lease: BudgetLease,
+) -> Result<Response, Error> {
     struct Charged {
         bytes: Bytes,
-        _lease: Lease,
+        _lease: BudgetLease,
     }
     impl AsRef<[u8]> for Charged {
         fn as_ref(&self) -> &[u8] {
@@ -270,7 +274,7 @@ async fn charged(response: Response, bytes: u64, mut lease: Lease) -> Result<Res
 }
 
 /// The same body, which fails with an [`Error`] if it is too slow or if `lease` cannot grow to cover it.
-fn metered(body: Body, lease: Option<Arc<Mutex<Lease>>>) -> Body {
+fn metered(body: Body, lease: Option<Arc<Mutex<BudgetLease>>>) -> Body {
     if body.is_end_stream() {
         return body;
     }

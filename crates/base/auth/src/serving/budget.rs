@@ -200,7 +200,7 @@ impl Accounts {
 
 /// Part of a [`Budget`], which is given back when this is dropped.
 #[derive(Debug)]
-pub struct Lease {
+pub struct BudgetLease {
     budget: Budget,
     caller: Option<CallerId>,
     serial: u64,
@@ -238,8 +238,8 @@ impl Budget {
 
     /// An empty lease. If it is displaced, `eviction` is cancelled, and it must then be dropped.
     /// For an administrator, it is a caller of its own, and is never displaced.
-    pub fn lease(&self, caller: &CallerId, eviction: CancellationToken) -> Lease {
-        Lease {
+    pub fn lease(&self, caller: &CallerId, eviction: CancellationToken) -> BudgetLease {
+        BudgetLease {
             budget: self.clone(),
             caller: (*caller != CallerId::ADMIN).then(|| caller.clone()),
             serial: 0,
@@ -253,7 +253,7 @@ impl Budget {
     }
 }
 
-impl Lease {
+impl BudgetLease {
     /// Takes more, or fails with `overloaded`.
     pub fn grow(&mut self, bytes: u64) -> Result<(), Error> {
         let refusal = || Error::overloaded("too many large requests are in progress");
@@ -311,7 +311,7 @@ impl Lease {
     }
 }
 
-impl Drop for Lease {
+impl Drop for BudgetLease {
     fn drop(&mut self) {
         let accounts = &mut *self.budget.0.lock();
         accounts.filled -= self.filled_bytes;
@@ -329,14 +329,14 @@ impl Drop for Lease {
 mod tests {
     use super::*;
 
-    fn lease_of(budget: &Budget, tenant: &str) -> Lease {
+    fn lease_of(budget: &Budget, tenant: &str) -> BudgetLease {
         budget.lease(&crate::Scope::Write(tenant.parse().unwrap()).into(), CancellationToken::new())
     }
 
     #[test]
     fn a_tenant_gets_half_however_many_leases_it_takes_and_gives_it_all_back() {
         let budget = Budget::new(1000);
-        let flood = |name: &str| -> Vec<Lease> {
+        let flood = |name: &str| -> Vec<BudgetLease> {
             let take = || {
                 let mut lease = lease_of(&budget, name);
                 lease.grow(10).ok().map(|()| lease)
@@ -364,8 +364,8 @@ mod tests {
 
     /// Each of `floods` tenants takes all the leases of `piece_bytes` that it can, twice over. As in a
     /// server, a lease is dropped once it has been displaced.
-    fn flood(budget: &Budget, floods: usize, piece_bytes: u64) -> Vec<Lease> {
-        let mut leases = Vec::<Lease>::new();
+    fn flood(budget: &Budget, floods: usize, piece_bytes: u64) -> Vec<BudgetLease> {
+        let mut leases = Vec::<BudgetLease>::new();
         for flood in (0..floods).chain(0..floods) {
             loop {
                 let mut lease = lease_of(budget, &format!("t{flood}"));
@@ -430,7 +430,7 @@ mod tests {
     }
 
     /// What each of so many tenants can take, in leases of each of these sizes.
-    fn hog(budget: &Budget, tenants: usize, sizes_mib: &[u64]) -> Vec<Lease> {
+    fn hog(budget: &Budget, tenants: usize, sizes_mib: &[u64]) -> Vec<BudgetLease> {
         let pieces = (0..tenants).flat_map(|tenant| sizes_mib.iter().map(move |mib| (tenant, mib)));
         let take = |(tenant, mib): (usize, &u64)| {
             let mut lease = lease_of(budget, &format!("t{tenant}"));

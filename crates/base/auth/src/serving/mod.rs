@@ -16,7 +16,7 @@ mod server_keys;
 mod strangers;
 
 pub use auth_middleware::{AuthMiddleware, HTTP_CONNECTION_BYTES, forbidden};
-pub use budget::{Budget, Lease};
+pub use budget::{Budget, BudgetLease};
 pub use config::{AccessConfig, AccessError};
 pub use connection_limiter::{ConnectionLimiter, ConnectionPermit};
 pub use crc_layer::with_crcs;

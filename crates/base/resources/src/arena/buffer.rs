@@ -16,7 +16,7 @@ use super::Shared;
 use super::size_class::{LINE_BYTES, SLACK_LIMIT_BYTES, SizeClass};
 use super::slabs::Slot;
 use crate::chunk_pool::{Chunk, SLAB_BYTES};
-use crate::cpu_prefetch::{prefetch_for_writing, prefetch_memory};
+use crate::cpu_prefetch::{PrefetchBatch, prefetch_for_writing};
 
 const CLASS_SHIFT: u32 = SLACK_LIMIT_BYTES.ilog2();
 const LOOSE: u64 = 1 << (CLASS_SHIFT + u8::BITS);
@@ -119,17 +119,15 @@ impl Buffer {
         fits
     }
 
-    /// Hints at the memory that appending so many `bytes` will touch. If they do not fit, the buffer
+    /// Notes the memory that appending so many `bytes` will touch. If they do not fit, the buffer
     /// is about to be copied and freed.
     #[inline]
-    pub fn prefetch_append(&self, bytes: usize) {
+    pub fn note_append(&self, bytes: usize, batch: &mut PrefetchBatch) {
         if bytes <= self.slack() {
-            let end = self.start().addr() + self.len();
-            // Three hints whatever the length, since a loop's end would be mispredicted.
-            [end, end + bytes / 2, end + bytes - 1].into_iter().for_each(prefetch_for_writing);
+            batch.add_at(self.start().addr() + self.len(), bytes);
         } else {
-            self.header().map(prefetch_memory);
-            prefetch_memory(&**self);
+            self.header().inspect(|&header| batch.add(header));
+            batch.add(&**self);
         }
     }
 

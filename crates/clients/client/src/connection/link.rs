@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use super::liveness::transfer_time;
 use super::send_window::{MOST_PAGES_COUNTED, Receipt, SendWindow};
-use crate::fair_queue::{Origin, QueueKey};
+use crate::adaptive_lifo::{Origin, QueueKey};
 
 const OUTBOX_BYTES: usize = 4 << 20;
 /// Ids that no call has, because their serial number is 0: the ping that asks whether the server is

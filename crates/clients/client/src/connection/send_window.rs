@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::fair_queue::{FairQueue, QueueKey};
+use crate::adaptive_lifo::{AdaptiveLifo, QueueKey};
 
 /// 2 MiB of answers, which fill a link of 16 Gbit/s with a round trip of 1 ms.
 const WINDOW_PAGES: u64 = 256;
@@ -51,9 +51,9 @@ pub(super) struct SendWindow<T> {
     probe: Option<Receipt>,
     /// Reads that wait, each with its pages and whether it has been refused. One moves to the backlog
     /// when it turns out to be old.
-    new: FairQueue<(T, u64, bool)>,
+    new: AdaptiveLifo<(T, u64, bool)>,
     /// Those that have not been refused, and those that have.
-    backlog: [FairQueue<(T, u64)>; 2],
+    backlog: [AdaptiveLifo<(T, u64)>; 2],
     /// The unanswered pages of the backlog that were sent since `backlog_count_start`.
     backlog_pages: u64,
     /// When that count began, and `sent_pages` at that time.
@@ -68,7 +68,7 @@ impl<T> SendWindow<T> {
             sent_pages: 0,
             reached_pages: 0,
             probe: None,
-            new: FairQueue::default(),
+            new: AdaptiveLifo::default(),
             backlog: Default::default(),
             backlog_pages: 0,
             backlog_count_start: None,
@@ -82,7 +82,7 @@ impl<T> SendWindow<T> {
     }
 
     fn backlog_len(&self) -> usize {
-        self.backlog.iter().map(FairQueue::len).sum()
+        self.backlog.iter().map(AdaptiveLifo::len).sum()
     }
 
     fn is_full(&self) -> bool {
@@ -139,7 +139,8 @@ impl<T> SendWindow<T> {
         if self.backlog_pages >= self.backlog_limit(now) {
             return None;
         }
-        let (_, (read, pages)) = self.backlog.iter_mut().find_map(FairQueue::pop_from_backlog)?;
+        let (_, (read, pages)) =
+            self.backlog.iter_mut().find_map(AdaptiveLifo::pop_from_backlog)?;
         self.backlog_count_start.get_or_insert((now, self.sent_pages));
         self.backlog_pages += pages;
         Some((read, Receipt { backlog_pages: pages, ..self.send(pages) }))
@@ -192,8 +193,8 @@ fn is_old(since: Instant, now: Instant) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fair_queue::Origin;
-    use crate::fair_queue::TURNS_PER_OLDEST;
+    use crate::adaptive_lifo::Origin;
+    use crate::adaptive_lifo::TURNS_PER_OLDEST;
 
     /// Reads of one page, which are named by their serial numbers.
     fn enqueue(window: &mut SendWindow<u64>, began: Instant, serials: std::ops::Range<u64>) {

@@ -221,7 +221,12 @@ impl LogWriter {
 
     /// Has everything that was appended before this call saved now, and returns where that ends.
     pub async fn flush(&self) -> Result<Position, Error> {
-        self.wait_durable(self.state.want_flush().lsn).await
+        self.wait_durable(self.state.want_flush(ResendBuffer::want_flush).lsn).await
+    }
+
+    /// [`LogWriter::flush`] without the wait. If the last entry has not been sent, its request begins the flush.
+    pub fn begin_flush(&self) {
+        self.state.want_flush(ResendBuffer::want_flushing_append);
     }
 
     /// Where the log stands now.

@@ -102,6 +102,8 @@ pub(super) struct ResendBuffer {
     flush_due: Lsn,
     /// What the flush after that must cover.
     flush_wanted: Lsn,
+    /// The last entry whose append is to begin its flush. Later flushes are requests of their own.
+    flushing_entry: Lsn,
     /// The last entry that was [committed](super::LogWriter::commit).
     committed: Lsn,
     /// The start and the end of the last entry that was sent [in parts](super::parts), which it does not hold.
@@ -133,6 +135,7 @@ impl ResendBuffer {
             held_bytes: 0,
             flush_due: durable.lsn,
             flush_wanted: durable.lsn,
+            flushing_entry: durable.lsn,
             committed: durable.lsn,
             in_parts: None,
             unanswered_end: None,
@@ -295,10 +298,13 @@ impl ResendBuffer {
         Some((Operation::Append { previous: start, end_digest, part: None, flush, entries }, end))
     }
 
-    /// The append that completes what a flush must cover begins that flush. It waits for it
-    /// only if it is a commit, and no log is queued behind it.
+    /// The append that completes what a flush must cover begins that flush, if the user has asked
+    /// for that. It waits for it only if it is a commit, and no log is queued behind it.
     fn flush_with(&self, after: Lsn, end: Lsn) -> Flush {
-        if ![self.flush_due, self.flush_wanted].iter().any(|&lsn| after < lsn && lsn <= end) {
+        let is_completed = |&lsn: &Lsn| after < lsn && lsn <= end;
+        if self.flushing_entry <= after
+            || ![self.flush_due, self.flush_wanted].iter().any(is_completed)
+        {
             Flush::Later
         } else if end == self.committed && end == self.appended.lsn {
             Flush::Await
@@ -332,10 +338,16 @@ impl ResendBuffer {
         self.advance_flush();
     }
 
-    /// The same, by one request if the last entry has not been sent.
+    /// The same, begun by the last entry's append if that has not been sent.
+    pub fn want_flushing_append(&mut self) {
+        self.flushing_entry = self.appended.lsn;
+        self.want_flush();
+    }
+
+    /// The same, and that append is answered once it is durable.
     pub fn want_commit(&mut self) {
         self.committed = self.appended.lsn;
-        self.want_flush();
+        self.want_flushing_append();
     }
 
     pub fn is_flushing(&self) -> bool {

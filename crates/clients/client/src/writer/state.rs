@@ -231,7 +231,7 @@ impl WriterState {
                 buffer.push(entries)?;
                 match flush {
                     Flush::Later => {}
-                    Flush::Begin => buffer.want_flush(),
+                    Flush::Begin => buffer.want_flushing_append(),
                     Flush::Await => buffer.want_commit(),
                 }
                 self.is_overdrawn.store(!has_room, SeqCst);
@@ -292,10 +292,10 @@ impl WriterState {
         self.guarded.lock().buffer.expect_parts(end);
     }
 
-    /// Asks for a flush, and returns the mark that it will cover.
-    pub fn want_flush(&self) -> Mark {
+    /// Asks for a flush in one of the buffer's ways, and returns the mark that it will cover.
+    pub fn want_flush(&self, want: fn(&mut ResendBuffer)) -> Mark {
         let asked = self.change(|buffer| {
-            buffer.want_flush();
+            want(buffer);
             Ok(buffer.progress())
         });
         asked.unwrap_or_else(|_| self.progress()).appended

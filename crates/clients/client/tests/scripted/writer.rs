@@ -160,7 +160,19 @@ async fn a_commit_is_one_request_and_is_followed_by_a_flush_only_if_its_wait_end
     writer.append_and_flush(&entry(3)).await.unwrap();
     flushing(server.next().await, Flush::Begin).appends(2, 3).tell(marks(1, mark(3), mark(3)));
     writer.append(&entry(4)).await.unwrap();
-    flushing(server.next().await, Flush::Later).appends(3, 4);
+    flushing(server.next().await, Flush::Later).appends(3, 4).tell(marks(1, mark(4), mark(4)));
+
+    // A server of 0.2.0, which the load tool must be able to measure, takes only plain appends.
+    writer.append(&entry(5)).await.unwrap();
+    let answer = async {
+        flushing(server.next().await, Flush::Later).appends(4, 5).tell(marks(1, mark(5), mark(4)));
+        server.next().await.flushes(5).tell(marks(1, mark(5), mark(5)));
+    };
+    assert_eq!(tokio::join!(biased; writer.flush(), answer).0.unwrap().lsn, Lsn(5));
+
+    writer.append(&entry(6)).await.unwrap();
+    writer.begin_flush();
+    flushing(server.next().await, Flush::Begin).appends(5, 6);
 }
 
 #[tokio::test]

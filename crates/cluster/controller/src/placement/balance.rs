@@ -318,7 +318,8 @@ impl Placement {
         let is_unchanged = |it: &Tenant| {
             it.generation() == *generation && it.pin == *pin && it.successor().is_none()
         };
-        let is_due = self.movable(tenant).is_ok_and(is_unchanged)
+        // The target may have turned out to hold that generation, which another attach would end unflushed.
+        let is_due = self.movable(tenant).is_ok_and(|it| is_unchanged(it) && it.server() != *to)
             && self.roster.takers(now).any(|id| id == *to);
         if is_due {
             self.begin_move(tenant, *to, *reason, preparation, now);

@@ -64,7 +64,7 @@ impl Placement {
         let unconfirmed = tenant.is_unconfirmed() || may_have_left;
         let tenant_id = tenant.token_rule.filter(|_| !unconfirmed).map(|it| it.id);
         let storeless = self.roster.health(owner.server, now) == Health::Storeless;
-        Some(RouteAnswer { route, unconfirmed, tenant_id, storeless })
+        Some(RouteAnswer { route, unconfirmed, tenant_id, storeless, lone: self.may_have_rival })
     }
 
     pub(super) fn route_of(

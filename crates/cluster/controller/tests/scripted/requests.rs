@@ -54,7 +54,10 @@ async fn routes_are_given_for_the_tenants_that_exist() {
     }]);
     assert_eq!(rig.get("/v1/tenants").await.body, expected);
     expected[0]["tenant_id"] = json!("0000000000000000");
-    assert_eq!(rig.ask("POST", "/v1/routes", json!(["b", "a"])).await.body, expected);
+    let mut routes = rig.ask("POST", "/v1/routes", json!(["b", "a"])).await.body;
+    // That depends on the backend and on the first listing of the claims. `tests/cluster` checks it.
+    routes[0].as_object_mut().unwrap().remove("lone");
+    assert_eq!(routes, expected);
     assert_eq!(rig.get("/v1/servers").await.body[0]["tenants"], 1);
 }
 

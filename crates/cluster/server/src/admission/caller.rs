@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tidewell_auth::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
+use tidewell_auth::serving::{Budget, BudgetLease, ConnectionPermit, ServerKeys};
 use tidewell_auth::{
     CallerId, Claims, Grant, Grants, Scope, Token, highest_lsn_for_writer, system_clock,
 };
@@ -377,7 +377,7 @@ impl Caller {
     ///
     /// On a shared connection that is the token for the frame's tenant, so there is no lease until
     /// `start` is long enough to hold a name. The name has no checksum yet, so it refuses nothing.
-    pub fn lease(&self, admission: &Admission, start: &[u8]) -> Option<Result<Lease, Error>> {
+    pub fn lease(&self, admission: &Admission, start: &[u8]) -> Option<Result<BudgetLease, Error>> {
         let lease = |caller| admission.arriving.lease(&caller, self.account.permit.eviction());
         let payer = self.account.valid_payer().map(Claims::caller);
         let Some(grants) = self.grants.as_ref().filter(|_| payer != Some(CallerId::ADMIN)) else {

@@ -187,7 +187,13 @@ pub async fn successor(asked: Asked) -> Result<Json<RouteAnswer>, Refusal> {
     let unknown = || Error::unavailable(format!("only a controller knows where {} is", asked.name));
     let (route, token_rule) = asked.server.host.successor_of(&asked.name).ok_or_else(unknown)?;
     asked.subject.check(&asked.name, token_rule)?;
-    Ok(Json(RouteAnswer { route, unconfirmed: true, tenant_id: None, storeless: false }))
+    Ok(Json(RouteAnswer {
+        route,
+        unconfirmed: true,
+        tenant_id: None,
+        storeless: false,
+        lone: false,
+    }))
 }
 
 pub async fn save_usage(asked: Asked) -> Result<Json<TenantUsage>, Refusal> {

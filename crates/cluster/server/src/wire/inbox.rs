@@ -11,7 +11,7 @@
 use std::cell::RefCell;
 
 use bytes::{Buf, BufMut, BytesMut};
-use tidewell_auth::serving::Lease;
+use tidewell_auth::serving::BudgetLease;
 use tidewell_protocol::wire::{Frame, FrameDecoder, FrameError, Header};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::Error;
@@ -52,16 +52,16 @@ pub struct Inbox {
     /// Whether that is the thread's buffer.
     is_borrowed: bool,
     /// Pays for the first frame in `received`.
-    lease: Option<Lease>,
+    lease: Option<BudgetLease>,
     /// How much more of a refused frame there is to throw away.
     skipping: usize,
     /// The lease that could not pay for that frame. It keeps its caller's place in line meanwhile.
-    refused: Option<Lease>,
+    refused: Option<BudgetLease>,
 }
 
 pub enum Arrival {
     /// A large frame comes with its lease.
-    Frame(Frame, Option<Lease>),
+    Frame(Frame, Option<BudgetLease>),
     /// The frame with this id is being skipped.
     Refused(u64, Error),
     Nothing,
@@ -73,7 +73,7 @@ impl Inbox {
     #[inline]
     pub fn next(
         &mut self,
-        lease: impl FnOnce(&[u8]) -> Option<Result<Lease, Error>>,
+        lease: impl FnOnce(&[u8]) -> Option<Result<BudgetLease, Error>>,
     ) -> Result<Arrival, FrameError> {
         if self.skipping > 0 {
             let skipped = self.skipping.min(self.received.len());

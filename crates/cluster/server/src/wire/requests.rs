@@ -32,7 +32,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewell_auth::Grant;
-use tidewell_auth::serving::Lease;
+use tidewell_auth::serving::BudgetLease;
 use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
 use tidewell_resources::{Next, ReadQueue};
 use tidewell_types::{Error, PageNo, TenantName};
@@ -166,14 +166,14 @@ impl Requests {
     /// Answers, starts, queues or refuses a request that has just arrived, perhaps under a `lease`.
     /// `now` must have been taken after the frame was received, or a serving lease that has run out
     /// could still cover it.
-    pub fn admit(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
+    pub fn admit(&mut self, frame: &Frame, lease: Option<BudgetLease>, now: Instant) {
         let began = (!frame.is_read()).then(Instant::now);
         self.admit_frame(frame, lease, now);
         // A read counts when it is run. Queueing it must leave the turn to the reads ahead of it.
         began.inspect(|&began| self.steps.spend_since(began));
     }
 
-    fn admit_frame(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
+    fn admit_frame(&mut self, frame: &Frame, lease: Option<BudgetLease>, now: Instant) {
         let id = frame.id;
         let admitted = match Request::decode(frame) {
             Ok(Request::Tenant { target, wait_ms, operation }) => {
@@ -225,7 +225,7 @@ impl Requests {
         target: Target,
         wait: Duration,
         operation: Operation,
-        lease: Option<Lease>,
+        lease: Option<BudgetLease>,
         now: Instant,
     ) -> Result<(), Error> {
         let id = frame.id;

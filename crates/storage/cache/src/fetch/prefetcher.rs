@@ -48,8 +48,8 @@ pub enum PrefetchFor {
 pub struct Prefetcher {
     store: Store,
     disk_cache: Arc<DiskCache>,
-    turns: Arc<FairQueue>,
-    standby_turns: Arc<FairQueue>,
+    turns: Arc<PrioritySemaphore>,
+    standby_turns: Arc<PrioritySemaphore>,
     allowance: Mutex<Allowance>,
     metrics: Metrics,
 }
@@ -67,8 +67,8 @@ impl Prefetcher {
             ((buffer_bytes / 2 / EXTENT_BYTES) as usize).min(store.options().background / 2);
         let (turns, share) = (turns.max(1), disk_bytes as f64 / 2.0);
         Prefetcher {
-            turns: FairQueue::new(turns),
-            standby_turns: FairQueue::new(turns.min(STANDBY_TURNS)),
+            turns: PrioritySemaphore::new(turns),
+            standby_turns: PrioritySemaphore::new(turns.min(STANDBY_TURNS)),
             allowance: Mutex::new(Allowance { share, left: share, as_of: Instant::now() }),
             store,
             disk_cache,
@@ -168,7 +168,7 @@ impl Prefetcher {
     }
 
     /// The turns for such downloads, and how many bytes they may all fetch in a second.
-    fn share_of(&self, purpose: PrefetchFor) -> (&Arc<FairQueue>, u64) {
+    fn share_of(&self, purpose: PrefetchFor) -> (&Arc<PrioritySemaphore>, u64) {
         match purpose {
             PrefetchFor::Owner => (&self.turns, self.store.options().link_bytes_per_second / 2),
             PrefetchFor::Standby(bytes_per_second) => (&self.standby_turns, bytes_per_second),
@@ -257,7 +257,7 @@ impl Allowance {
 }
 
 /// A semaphore whose waiter with the most reads goes first. Each caller bounds its own waiters.
-struct FairQueue(Mutex<Queue>);
+struct PrioritySemaphore(Mutex<Queue>);
 
 #[derive(Default)]
 struct Queue {
@@ -269,11 +269,11 @@ struct Queue {
 }
 
 /// Passes to the next waiter when it is dropped.
-struct Turn(Option<Arc<FairQueue>>);
+struct Turn(Option<Arc<PrioritySemaphore>>);
 
-impl FairQueue {
-    fn new(turns: usize) -> Arc<FairQueue> {
-        Arc::new(FairQueue(Mutex::new(Queue { turns, free: turns, ..Queue::default() })))
+impl PrioritySemaphore {
+    fn new(turns: usize) -> Arc<PrioritySemaphore> {
+        Arc::new(PrioritySemaphore(Mutex::new(Queue { turns, free: turns, ..Queue::default() })))
     }
 
     async fn take(self: &Arc<Self>, reads: u64) -> Option<Turn> {

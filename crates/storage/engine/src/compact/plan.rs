@@ -413,7 +413,7 @@ fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
 }
 
 /// While the horizon keeps the history to `long_history` strata and to less than [`LASTING_INTERVALS`],
-/// only files that cost less than a job are small.
+/// only files that cost less than a job are small. With a `long_history` of 0, no merge is put off.
 fn merge_small<'a>(
     strata: impl Strata<'a>,
     horizon: Lsn,
@@ -427,17 +427,6 @@ fn merge_small<'a>(
     let mut history: Vec<&Stratum> = retained.take(SEARCHED).collect();
     history.reverse();
 
-    let end = history.last()?.end().0;
-    let newest = history.split_inclusive(|it| !is_delta(it)).next_back()?;
-    let lasts = end - newest[0].start().0 <= (end - horizon.0) / LASTING_INTERVALS;
-    let small_bytes = (layer_bytes / 8).min(if is_long || lasts { u64::MAX } else { JOB_BYTES });
-    let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < small_bytes;
-    let runs = history.rsplit(|it| !is_small(it));
-    let mut runs = runs.map(|run| &run[first_for_one_merge(run.chunks(1))..]);
-    if let Some(merge) = runs.find(|run| run.len() > 1).and_then(Plan::merge) {
-        return Some(merge);
-    }
-
     let intervals: Vec<&[&Stratum]> = history.split_inclusive(|it| !is_delta(it)).collect();
     let size = |interval: &[&Stratum]| {
         interval.iter().filter(|it| is_delta(it)).map(|it| it.bytes()).sum::<u64>()
@@ -446,6 +435,29 @@ fn merge_small<'a>(
         let images = interval.last().filter(|it| !is_delta(it)).map_or(0, |it| it.bytes());
         !(1..images.max(layer_bytes / 2)).contains(&size(interval))
     };
+
+    let end = history.last()?.end().0;
+    let lasts = end - intervals.last()?[0].start().0 <= (end - horizon.0) / LASTING_INTERVALS;
+    let small_bytes = (layer_bytes / 8).min(if is_long || lasts { u64::MAX } else { JOB_BYTES });
+    // Small intervals in a row are about to be merged with each other, which would write their files
+    // once more. So those wait, unless they have files that cost less than a job.
+    let can_wait = |interval: &&&[&Stratum]| {
+        !is_large(interval) && interval.iter().all(|it| !is_delta(it) || it.bytes() >= JOB_BYTES)
+    };
+    let waiting = intervals.iter().rev().take(LEAST_INPUTS).take_while(can_wait).count();
+    let settled_end = match waiting {
+        2.. if long_history > 0 => intervals[intervals.len() - waiting][0].start(),
+        _ => Lsn(end),
+    };
+    let is_small = |stratum: &&Stratum| {
+        is_delta(stratum) && stratum.bytes() < small_bytes && stratum.end() <= settled_end
+    };
+    let runs = history.rsplit(|it| !is_small(it));
+    let mut runs = runs.map(|run| &run[first_for_one_merge(run.chunks(1))..]);
+    if let Some(merge) = runs.find(|run| run.len() > 1).and_then(Plan::merge) {
+        return Some(merge);
+    }
+
     intervals.rsplit(is_large).find_map(|small| {
         let small = &small[first_for_one_merge(small.iter().copied())..];
         let run = similar_run(&small.iter().map(|interval| size(interval)).collect::<Vec<_>>())?;

@@ -188,7 +188,8 @@ impl Host {
                 tenant.save_last_usage(SHUTDOWN_LIMIT).await
             });
         }
-        let counted = while_progressing(saves, stored, ORDER_LIMIT, deadline).await;
+        let heads = || Vec::from_iter(slots.iter().map(|it| Some(it.tenant()?.index().number())));
+        let counted = while_progressing(saves, heads, ORDER_LIMIT, deadline).await;
         let mut unsaved = 0;
         for (slot, _) in slots.iter().zip(&counted).filter(|(_, proof)| proof.is_none()) {
             // A tenant may have moved away meanwhile, with all of its log.

@@ -20,7 +20,7 @@ const PAGES_PER_FLUSH: u64 = 2500;
 /// for this long. See `journal/fewer-misses.md`.
 const EARLY_LAYER_TIME: Duration = Duration::from_millis(500);
 /// It must hold this share of a layer, so that slow tenants make no more requests than their age limit does.
-const LEAST_EARLY_SHARE: f64 = 1.0 / 16.0;
+const LEAST_EARLY_SHARE: f64 = 1.0 / 32.0;
 
 impl Host {
     /// Gives the cache what a process that takes `resident_bytes` leaves of `aim_bytes`. One call
@@ -84,12 +84,13 @@ impl Host {
     }
 
     /// Flushes busy tenants early. Most of their memtables are versions that later ones have replaced,
-    /// which only a flush can free.
+    /// which only a flush can free. With small records, the bases of cuts are half of that, so they count too.
     fn freeze_for_the_cache(&self) {
         let now = Instant::now();
         for Tenant(attachment) in self.tenants() {
             let is_due = attachment.writer.log.lock().open.as_ref().is_some_and(|open| {
-                let share = open.undurable[0].bytes() as f64 / attachment.layer_bytes() as f64;
+                let bytes = open.undurable[0].bytes() + open.layer.cut_bytes();
+                let share = bytes as f64 / attachment.layer_bytes() as f64;
                 let age = now.saturating_duration_since(open.opened_at);
                 share >= LEAST_EARLY_SHARE && age.mul_f64(share) >= EARLY_LAYER_TIME
             });

@@ -121,6 +121,32 @@ fn a_busy_tenant_is_flushed_early_only_while_the_cache_is_short_and_a_slow_one_n
     });
 }
 
+#[test]
+fn materialized_pages_count_towards_an_early_flush() {
+    simulate(async {
+        let server = Server::new(Setup::manual().layers_of(8 * MB).with(|config| {
+            (config.cache_memory_bytes, config.max_undurable_age) = (4 * MB, 100_000 * SECOND);
+        }));
+        let mut reader = Checked::create(&server, "reader").await;
+        reader.fill(0..2000).await;
+        reader.flush().await;
+        // Both get the same WAL, which is too little by itself. Only the first has chains that grow long.
+        let mut hot = Checked::create(&server, "hot").await;
+        let mut even = Checked::create(&server, "even").await;
+        for (tenant, pages) in [(&mut hot, 1), (&mut even, 60)] {
+            tenant.fill(0..60).await;
+            tenant.flush().await;
+            let add = |at: u64| vec![(PageNo(at % pages), Change::Add { offset: 0, value: 1 })];
+            tenant.append(Vec::from_iter((0..6000).map(add))).await;
+        }
+        sleep(60 * SECOND).await;
+        reader.check_at(reader.tip()).await;
+        sleep(5 * SECOND).await;
+        assert_eq!([&hot, &even].map(|it| it.tenant.progress().durable == it.end()), [true, false]);
+        hot.check_at(hot.tip()).await;
+    });
+}
+
 const END: u64 = 4800;
 const PAGES: u64 = 1500;
 const HOT_PAGES: u64 = 4;

@@ -52,3 +52,23 @@ fn an_old_drain_whose_end_nobody_remembers_does_not_leave_every_server_drained()
     world.register(0, 7).unwrap();
     assert_eq!(world.duties_after(world.records()), [Some(Serving), Some(Draining)]);
 }
+
+#[test]
+fn a_drain_does_not_attach_a_tenant_again_that_turns_out_to_be_on_its_target() {
+    let mut world = World::with_a(2);
+    world.placement.drain(ServerId(0)).unwrap();
+    let before_the_move = world.records();
+    let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
+    assert!(world.make(&planned));
+    world.converge(&a());
+    let owner = world.placement.tenant(&a()).unwrap().newest();
+
+    // The next leader gives the same generation to the server that has just lost the tenant.
+    world.restore(before_the_move);
+    world.reconnect(0);
+    assert_eq!(world.placement.tenant(&a()).unwrap().generation(), owner.generation);
+    let again = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
+    world.reconnect(1);
+    assert!(!world.make(&again));
+    assert_eq!(world.placement.tenant(&a()).unwrap().newest(), owner);
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tidewell_auth::Subject;
-use tidewell_auth::serving::Lease;
+use tidewell_auth::serving::BudgetLease;
 use tidewell_protocol::wire::{Operation, Response, Target};
 use tidewell_types::{ChangedPages, Error, PageNo};
 
@@ -64,7 +64,7 @@ impl Requests {
         subject: Subject,
         wait: Duration,
         mut operation: Operation,
-        lease: Option<Lease>,
+        lease: Option<BudgetLease>,
     ) -> Result<(), Error> {
         // This is the only look at the budget. Even a first poll can apply an append, so only a
         // request that may be dropped half way is tried without room.

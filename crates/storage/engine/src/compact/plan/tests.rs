@@ -255,6 +255,25 @@ fn files_that_cost_more_than_a_job_are_merged_only_if_they_will_last() {
 }
 
 #[test]
+fn files_that_cost_more_than_a_job_wait_for_the_merge_of_their_small_intervals() {
+    let expand = |script: &str| script.replace('I', "2M 2M [1M]").replace('M', "000000");
+    check(
+        |stack| plan(stack.strata.iter(), stack.horizon, LAYER_BYTES, USUAL),
+        &expand(
+            "I I I I I
+             merge(I I I I I 2M 2M) [1M]
+             I I merge(1M 1M) [1M]
+             I merge(2M 2M) [1M] 50M [1M]
+             merge(2M 2M) [1M] I I 30M [1M] I I I",
+        ),
+    );
+    check(
+        |stack| plan_thorough(stack.strata.iter(), stack.horizon, stack.tip(), LAYER_BYTES),
+        &expand("I merge(2M 2M) [1M]"),
+    );
+}
+
+#[test]
 fn old_images_that_outweigh_their_deltas_are_merged_away() {
     check(
         routine,
@@ -518,6 +537,12 @@ fn an_average_tenant_stays_cheap() {
 fn a_small_tenant_that_is_rewritten_all_the_time_stays_cheap() {
     let bounds = Costs { tip_depth: 15, depth: 15, files: 2200, writes: 4.0, space: 1.3 };
     assert_within(live(8 << 20, 850 << 10, 45), bounds);
+}
+
+#[test]
+fn a_small_tenant_that_is_very_busy_stays_cheap() {
+    let bounds = Costs { tip_depth: 15, depth: 15, files: 5500, writes: 2.5, space: 1.3 };
+    assert_within(live(1 << 20, 2 << 20, 45), bounds);
 }
 
 #[test]

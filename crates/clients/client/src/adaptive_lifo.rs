@@ -20,7 +20,7 @@ pub(crate) struct Origin {
     pub began: Instant,
 }
 
-/// A read's place in a [`FairQueue`].
+/// A read's place in a [`AdaptiveLifo`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct QueueKey {
     pub origin: Origin,
@@ -33,7 +33,7 @@ type Reads<T> = BTreeMap<(Instant, u64), T>;
 
 /// Reads that wait. Each must be removed when its caller gives up, which bounds the queue.
 #[derive(Debug)]
-pub(crate) struct FairQueue<T> {
+pub(crate) struct AdaptiveLifo<T> {
     /// No tenant's map is empty.
     tenants: BTreeMap<TenantId, Reads<T>>,
     /// The turn is that of the first tenant from this one on.
@@ -42,13 +42,13 @@ pub(crate) struct FairQueue<T> {
     backlog_turns: u64,
 }
 
-impl<T> Default for FairQueue<T> {
+impl<T> Default for AdaptiveLifo<T> {
     fn default() -> Self {
-        FairQueue { tenants: BTreeMap::new(), turn: 0, len: 0, backlog_turns: 0 }
+        AdaptiveLifo { tenants: BTreeMap::new(), turn: 0, len: 0, backlog_turns: 0 }
     }
 }
 
-impl<T> FairQueue<T> {
+impl<T> AdaptiveLifo<T> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -77,7 +77,7 @@ impl<T> FairQueue<T> {
         self.pop_by(|reads| reads.keys().next_back())
     }
 
-    /// As [`FairQueue::pop`], but now and then takes that tenant's oldest read. A server holds its
+    /// As [`AdaptiveLifo::pop`], but now and then takes that tenant's oldest read. A server holds its
     /// cache at the oldest position that it sees being read. If a backlog went strictly newest first,
     /// the cache would move on, and the rest would need files. If it went oldest first, a backlog
     /// that cannot be drained would spend all its work on reads that are about to expire.
@@ -112,7 +112,7 @@ mod tests {
 
     #[test]
     fn tenants_take_turns_and_each_gives_its_newest_read_first() {
-        let (start, mut queue) = (Instant::now(), FairQueue::default());
+        let (start, mut queue) = (Instant::now(), AdaptiveLifo::default());
         let key = |tenant, ms| {
             let origin = Origin { tenant, began: start + Duration::from_millis(ms) };
             QueueKey { origin, serial: ms }
