@@ -52,11 +52,14 @@ and a *kept page* is a cached one.
 - [The WAL pays for images](paying-for-images.md), so uploads do not grow with the tenant
 - [The real size](real-size.md): forged tenants, scattered hot sets, cold reads and jobs in parts
 - [Recovering from an overload](recovering-from-overload.md)
+- [A busy host still makes the soak fail reads](a-busy-host.md)
 - [The processor's cost of writing](cost-of-writing.md)
 - [Passes over the WAL](passes-over-the-wal.md)
 - [The cost of WAL in the page table](cost-of-wal.md)
 - [Cheaper appends and flushes](cheaper-appends-and-flushes.md)
 - [Packing appends onto few threads](packing-appends.md)
+- [What pages of rows cost the log](cost-of-rows.md)
+- [Prefetch hints are given in bursts](hints-in-bursts.md)
 - [An attached tenant is a reader and a writer](reader-and-writer.md)
 
 ## Reading
@@ -82,7 +85,9 @@ and a *kept page* is a cached one.
 
 - [The cache and the WAL own their memory](owned-memory.md)
 - [An arena for bases and tails](arena.md)
-- [Memory is charged before it is allocated](charging-memory.md)
+- [Memory is charged before it is allocated](charging-memory.md),
+  [in the engine](charging-at-the-real-size.md) and
+  [at the front of a server](charging-at-the-front.md)
 - [The heap is reused](reusing-the-heap.md)
 - [Fewer misses](fewer-misses.md) accounts for the soak's memory, and gives the roofline of eviction.
 - [What upkeep wasted](what-upkeep-wasted.md): image jobs that lost their input, and split huge pages.
@@ -103,8 +108,9 @@ and a *kept page* is a cached one.
 - [Clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)
 - [A writer's choice of LSNs cannot erase history](writers-positions.md)
-- [Access control](access-control.md)
-- [Limits and usage for each tenant](limits-and-usage.md), and [why the limit on size is soft](soft-limits.md)
+- [Access control](access-control.md), and [tenant ids in tokens](tenant-ids.md)
+- [Limits and usage for each tenant](limits-and-usage.md),
+  [one check for them](one-check-for-limits.md), and [why the limit on size is soft](soft-limits.md)
 - [Slow reads and moves leave a record](saying-what-happened.md)
 - [Every message has a CRC](message-checksums.md)
 
@@ -113,6 +119,7 @@ and a *kept page* is a cached one.
 - [The controller reconciles](controller-converges.md), with
   [a state machine for each name](controller-state-machine.md)
 - [A request to delete a tenant is never saved](exact-deletion.md)
+- [Exact purges](exact-purges.md), and [tickets for late requests](tickets.md)
 - [Every role is told its cluster's id](cluster-id.md)
 - [Failover, leaders and old records](failover.md), and [failing over early](early-failover.md)
 - [A client's report fails no server over](clients-reports.md)
@@ -143,7 +150,8 @@ and a *kept page* is a cached one.
 - [Several SQLite libraries in one process](sqlite-several-libraries.md)
 - [Prefetching](sqlite-prefetch.md)
 - [Web applications: caches, outages and restores](sqlite-applications.md)
-- [Exclusive mode is switched off](sqlite-exclusive-mode.md), by [one hook](sqlite-statement-hook.md)
+- [Exclusive mode is switched off](sqlite-exclusive-mode.md), by
+  [an authorizer](sqlite-authorizer.md) and [one hook](sqlite-statement-hook.md)
 - [A thousand databases in one process](many-sqlite-databases.md)
 
 ## Tools, checks and recorded runs
@@ -157,18 +165,14 @@ and a *kept page* is a cached one.
 - [The history check](promise-check.md), [the independent check](independent-check.md) and
   [its rules for branches](checking-branches.md)
 - [Checking refusals and leaders](checking-refusals-and-leaders.md)
-- Charging memory [in the engine](charging-at-the-real-size.md) and
-  [at the front of a server](charging-at-the-front.md), and [one check for limits](one-check-for-limits.md)
-- [Tenant ids in tokens](tenant-ids.md)
-- [Exact purges](exact-purges.md), [tickets for late requests](tickets.md) and
-  [SQLite's authorizer](sqlite-authorizer.md)
 - [What the fixes of lost data and untrue answers cost](cost-of-the-correctness-fixes.md)
 - [Fuzzing](fuzzing.md), and [checking the page cache](checking-the-page-cache.md)
 - [Why the stampede test failed on busy cores](stampede-test.md)
 - Reviews of [the index protocol](review-of-the-index-protocol.md),
   [replaced tests](review-of-replaced-tests.md) and
   [the memory limits](attack-on-memory-and-shares.md)
-- Runs of [recovery](recovery-runs.md), [on separate machines](separate-machines.md) and
+- Runs of [recovery](recovery-runs.md), [on separate machines](separate-machines.md),
+  [of ten servers in three zones](ten-servers-in-zones.md) and
   [from before tails](measurements-before-tails.md)
 
 ## Designs that were replaced

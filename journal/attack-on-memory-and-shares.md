@@ -1,7 +1,9 @@
 # An independent attack on the memory budget and the shares
 
-A reviewer who wrote none of the fixes tried to take a server's `VmHWM` past `--memory-mb`, and to shut a calm tenant out. It used real processes with TLS on loopback, and the optimised debug build.
-The machine had four to ten times more work than cores, so an attacker with cores of its own could be faster than these runs were.
+An independent test, by a model that wrote none of the fixes, tried to take a server's `VmHWM` past
+`--memory-mb`, and to shut a calm tenant out. It used real processes with TLS on loopback, and the
+optimised debug build. The machine had four to ten times more work than cores, so an attacker with
+cores of its own could be faster than these runs were.
 
 ## Memory: no way past was found
 

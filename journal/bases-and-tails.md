@@ -13,7 +13,7 @@ read all its deltas again. A miss did the same as a cut once the record cache ha
 
 The page cache holds only immutable bases. The records above each base, its *tail*, stay in memory
 until images cover them. Reads, cuts and image jobs then need only the base, and none of them is put
-off for a busy disk. [The architecture](../docs/architecture.md#bases-and-tails) has the rules under
+off for a busy disk. [The architecture](../docs/architecture.md#the-page-table) has the rules under
 which cuts and images may use memory.
 
 ## Results

@@ -116,6 +116,44 @@ Three commits changed the product afterwards, and none of these checks has run o
 `1a43fc2a` change when the disk's submitter has a core of its own, and `94a62820` changes how many of
 the disk's requests readers may have while compaction is late.
 
+## Version 0.3.0, and faults under load
+
+These ran on release builds of `9807fc11`, on an AMD EPYC whose 32 cores other work kept at a load of 20 to 105. Withheld time was not
+recorded. None found a wrong page or a loss of durable data. **They have not run on `925d2cd4` or `1e4d98d6`,** which fix two later
+finds of the simulation. One is a [loss of acknowledged WAL in a drain](bugs/a-drain-attached-a-tenant-that-had-arrived.md), which all of them missed.
+
+**All ten parts of `scripts/check-independently` held at their first run,** in two batches. The directed parts made 339 assertions.
+
+| Run | Seed | Faults | Pages checked | Appends |
+|---|---|--:|--:|--:|
+| `lone` | 994839976 | 163 | 2,766,586 | 60,633 |
+| `etcd` | 1033819898 | 263 | 1,720,017 | 60,655 |
+| `many-tenants` | 526729087 | 103 | 624,678 | 36,160 |
+| `heavy` | 357861427 | 61 | 6,420,374 | 44,129 |
+| `branches` | 1963514049 | 101 | 327,288 | 10,513 |
+| Under load, on etcd | 815964500 | 87 | 1,339,211 | 27,353 |
+| Under load, with a lone controller | 1425862191 | 65 | 1,080,032 | 27,233 |
+
+**Under load,** `fault_run.py` had three servers of 1,500 MB, which `tidewell bench --url` also gave 150,000 reads a second and 20 MB/s of WAL
+in 212 tenants. With the rig, that took 8 cores without faults, and 250,000 reads a second did not hold. So this is half of the reads
+of the main job, and 4% of its WAL. The tool's connections bypassed the relays, so partitions did not cut them. Through the relays, its setup
+failed and etcd had no leader until the tool exited, probably because one relay looked up the process behind each connection.
+
+Both runs held, with 94 completed moves of the tool's tenants among the faults. Of the tool's 36.6 million reads in each, none was wrong, and both audits
+passed. **But 3.7 and 6.8 million failed,** all in the phase of the storms and the lull between them. Another 1.7 and 0.4 million were rightly
+refused as below the horizon. The p99 was 0.7 and 1.2 ms before the faults, and 5,237 and 5.5 ms in the last 20 s.
+
+**`promises.md` lacks some of the manual's promises,** so separate scripts, which are not in the repository, tried three of them.
+
+| Promise | Check | Result |
+|---|---|---|
+| A planned move keeps acknowledged WAL. | Writers that never flush or resend append through migrations, while controllers, etcd and the store fail. No server fails, and none is drained. | Nothing was lost in 3,475 moves and 138 faults. As a control, forced moves lost WAL in 513 of 513 changes of owner. |
+| A replaced owner's WAL is hidden. | A lone controller is replaced while it runs, or takes tenants back from a leader on etcd. | At `bb9cd246`, `get --explain` showed such a page, which `1bceb7ec` fixed. Commands that print a tenant's state still show its LSN. SQLite showed nothing, and nor did PostgreSQL at `bb9cd246`. |
+| SQLite's readers go on in an outage. | Five readers beside two writers, at `bb9cd246`. | None of 13,867 queries failed. |
+
+Two random walks of 360 s through branches, restores, backups and adoptions also held, with seeds 1031626924 and 9098681. They made 34 adoptions,
+laid old backups over the bucket 68 times with none left out, and checked 1,535,000 pages. PostgreSQL did not run under random faults.
+
 ## What the first runs found
 
 These runs were made at commit `b87f49a`. They found no wrong byte, lost durable data or panic.

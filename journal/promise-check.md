@@ -470,7 +470,7 @@ with a server that cannot be restarted, both fail.
 
 The check allows reads that are refused as `overloaded`. It counted 580 unchanged, and 339 extended. A server exited 9 times at its start while its clock was far off, which is documented.
 
-## Both forms, at the end of the round
+## Both forms, after the last fixes
 
 Somebody who had written no fix ran these on release builds and fresh seeds, at load averages of up to 200 on 32 cores. **In the runs with random faults no page was wrong and no durable log was lost.**
 They found that a tenant with small layers can be held for a whole compaction, which is older than the last fixes.
@@ -593,7 +593,7 @@ At `cc0f6e0`, `scripts/check-promises 1800` (seed 3230188080) ran at load averag
 
 | Violation | Cause |
 |---|---|
-| A route named a drained server. | [New, and open](bugs/drain-answered-from-unchecked-records.md#what-remains): the drain of a server that was cut off was answered from old records. |
+| A route named a drained server. | [New, and open](bugs/drain-answered-from-unchecked-records.md#a-second-case-which-was-fixed-later): the drain of a server that was cut off was answered from old records. |
 | One tenant did not answer within 120 s while it was flushed, read back and compacted at the end. | Its layers are of 16 KiB, and the store shows over 1,400 of them written in the last minute before that deadline. We infer that the compaction which the check asks for was [slow with such layers](bugs/a-tenant-is-held-for-a-whole-compaction.md), and not stuck. The tenant then came back from the store and failed over. |
 
 Its second half, on etcd, was stopped after 11 minutes to free the machine, and has no verdict.

@@ -32,6 +32,18 @@ suggested a fifth, from 2.06 to 1.62 cores, but the host withheld 1.2 cores from
 trial, in which it withheld 3.4 from both, showed no difference. Nor did rounds of 300 and 600 µs in the balancer show a gain
 that the host's noise could not explain.
 
+A later trial took the host's noise out. It ran the same commit at five eighths of the soak on Zen 5, and switched the length of a round every 3 s. Threads
+rested from a demand of a quarter on. Each row is the median of 12 seconds, with about 0.1 cores withheld.
+
+| A round of reads; of appends, µs | Read threads, cores | Ingest | Median, ms | p99 |
+|---|--:|--:|--:|--:|
+| No rests | 2.25 | 1.11 | 0.13 | 0.81 |
+| None; 1,500 | 2.31 | 1.10 | 0.13 | 1.13 |
+| 150; 1,500 | 2.47 | 1.11 | 0.25 | 1.51 |
+| 300; 1,500 | 2.25 | 1.02 | 0.37 | 1.43 |
+
+So our estimate of what turns cost was wrong, or sleeping costs as much as it saves.
+
 Of the two costs, misses now look the larger. Within one run at half of the load, the read threads took 1.44 cores beside 13,000
 misses a second, and 2.03 beside 27,000. That is about 40 µs for each, of which some 20 are in the program.
 

@@ -152,9 +152,8 @@ If the name key is removed too, no key of such a tenant is left, and only a rece
 
 ## The ported scripts
 
-[ported-bug-scripts.patch](ported-bug-scripts.patch) has the changes to the scripts and their rigs.
-`patch -p1` applies it to a copy of the original scripts.
-The rigs need its `lib/` on `PYTHONPATH`, with `entry.c` built as `libentry.so`.
+`git show 402a8d1c:journal/ported-bug-scripts.patch` prints the changes to the scripts and their
+rigs.
 
 The remaining scripts were ported later. Four needed more than new frames, keys and setup:
 

@@ -1,9 +1,33 @@
 # Where the time goes
 
 One server of 16 cores ran the whole of `bench/workloads/soak.toml`: 90 million reads beside 500 MB/s of WAL, for 300 s. The
-machine was a guest with 32 AMD EPYC cores, 128 GB and one virtual disk. `5d50e4d0` and 0.2.0 (`4db144c2`) ran in turns, each
-under its own load tool. *Withheld* is the mean number of cores that the host kept from the guest. Bold misses a bound. The runs of
-`d55384f6` are from another machine of the same kind.
+machine was a guest with 32 AMD EPYC cores, 128 GB and one virtual disk. `9807fc11` and 0.2.0 (`4db144c2`) ran in turns, both
+under the newer load tool. *Withheld* is the mean number of cores that the host kept from the guest. Bold misses a bound.
+
+| Seed | Build | Failed reads | p50, ms | p99, ms | Worst second's p99, ms | Cores | Withheld |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 64414 | 0.2.0 | **22,900,000** | 64 | **Failed** | **Failed** | 13.9 | 0.55 |
+| 64414 | `9807fc11` | 0 | 0.14 | **2.70** | **228** | 10.3 | 0.41 |
+| 25914 | 0.2.0 | **47,000,000** | Failed | **Failed** | **Failed** | 12.4 | 3.30 |
+| 25914 | `9807fc11` | 0 | 0.13 | 0.79 | 2.0 | 9.5 | 0.01 |
+| 62895 | 0.2.0 | **1,300,000** | 0.26 | **Failed** | **Failed** | 12.5 | 0.01 |
+| 62895 | `9807fc11` | **50,900,000** | Failed | **Failed** | **Failed** | 7.8 | 7.88 |
+
+The run with seed 25914 is the first to meet every bound. **It took 9.5 cores, which is three times the floor of 3.2, and 0.76 of what 0.2.0 took on an
+equally calm host.** The aim of half is not met, and the [last changes](hints-in-bursts.md) did not measurably lower the whole. In the last run the host
+withheld 12 cores for most of the time, and [the server collapsed](a-busy-host.md).
+
+| Cores | Read threads | Submitters | Ingest | Flushes, compaction and uploads | Disk and memory |
+|---|--:|--:|--:|--:|--:|
+| `9807fc11`, seed 25914 | 4.65 | 0.52 | 2.09 | 1.68 | 0.49 |
+| `9807fc11`, seed 64414 | 5.02 | 0.53 | 2.27 | 1.80 | 0.56 |
+| 0.2.0, seed 62895 | 6.94 | 0.51 | 2.00 | 2.20 | 0.76 |
+
+With seed 64414, the two worst seconds had 4 to 5 cores withheld. The third had none, a p99 of 119 ms, and writes of 14 ms on the disk.
+
+## Earlier builds
+
+These ran on two other machines of the same kind, with each version under its own tool.
 
 | Seed | Build | Failed reads | p50, ms | p99, ms | Worst second's p99, ms | Cores | Withheld |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -16,8 +40,7 @@ under its own load tool. *Withheld* is the mean number of cores that the host ke
 | 2 | `d55384f6` | 0 | 0.12 | 0.83 | 8.1 | 10.1 | 0.02 |
 | 3 | `d55384f6` | 0 | 0.12 | 0.99 | 7.1 | 10.4 | 0.09 |
 
-No answer was wrong. **The server holds the load on 9.5 to 11.0 cores, which is 3.0 to 3.4 times the floor of 3.2.** The aim of
-half of 0.2.0's cores is not met.
+No answer was wrong.
 
 | The runs above, in order | `5d50e4d0` | `d55384f6` |
 |---|---|---|
@@ -32,9 +55,8 @@ half of 0.2.0's cores is not met.
 | The WAL's lag at the p99, ms | 19, 17, 16 | 16, 14, 14 |
 | The p99 of the calm seconds, ms, and their share | 2.43 (86%), 0.82 (100%), 0.81 (100%) | 1.22 (99%), 0.81 (98%), 0.86 (91%) |
 
-**The worst second has become much worse, even on a calm host, and the cause is not known.** Three changes between the builds
-could stall a read thread: [groups of locked buckets](packing-appends.md#what-it-costs), one read thread fewer, and the
-[joining of huge pages](what-upkeep-wasted.md). None has been switched off in turn. The profile and the slow seconds below are
+We first blamed three changes to the server for the worst seconds of `5d50e4d0`. [Stalls of the disk and the first touch of
+memory](a-busy-host.md#the-worst-second) now look likelier. The profile and the slow seconds below are
 those of `d55384f6`.
 
 ## Computing, sending, disk and waiting
@@ -130,5 +152,5 @@ two runs of three they were still rising by up to 1,300 in each 30 s. Nothing lo
 - **The read threads** take 4.6 to 5.5 cores against a floor of 1.7 for hits. Their sockets alone take 2.0, and
   [each miss about 40 µs](resting-between-rounds.md).
 - **The WAL** takes about four cores in ingest, flushes and compaction, against a floor of 1.1.
-- **A very busy host.** Shortened runs of builds between those two failed no read with 0.7 and 1.5 cores withheld, and millions with 2.8 or more.
-- **`real-steady`** [needs more cores than the log has](packing-appends.md#rows-need-more-of-the-cores). The whole workload failed reads at `5d50e4d0`.
+- **A busy host.** Builds since `d55384f6` failed no read with up to 1.5 cores withheld, and millions with 2.8 or more.
+- **`real-steady`** [takes 13.4 cores](cost-of-rows.md), and has a p99 of 11 ms.

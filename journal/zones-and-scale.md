@@ -67,5 +67,6 @@ within 2 s. No heartbeat is lost here, whereas a gap of 0.5 s makes a server uns
 1.25 s into one of 4.5 s. And no run here loses etcd's own leader with the zone. The smallest cluster that answers it has ten servers, a
 controller with a member of etcd in each zone, one store, and a load host in each of two zones, with the independent checker on one of those.
 
-**That question is still open.** `hosts-in-zones.toml` is the workload for it, from four load hosts, and has never been run.
+`hosts-in-zones.toml` is the workload for it, from four load hosts, and has never been run. [A larger run](ten-servers-in-zones.md),
+without packet loss, had no false failover but missed these times.
 [Later runs on one machine](takeover-timeline.md#results) replace the results above.

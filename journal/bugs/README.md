@@ -54,12 +54,14 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 ### The controller
 
 - [Repeated registrations never ended](repeated-registrations-never-ended.md) (partly open)
+- [Probes kept a busy leader busy](probes-kept-a-busy-leader-busy.md) (partly open)
 - [A server with stalled writes was cleared amid its failover](a-stalled-server-was-cleared-amid-its-failover.md)
 - [A passing stall kept a server out for five minutes](a-passing-stall-kept-a-server-out.md)
 - [Old records gave a confirmed route to a deleted incarnation](confirmed-route-to-a-deleted-incarnation.md)
 - [A creation landed after its name had been denied](creation-landed-after-its-name-was-denied.md)
 - [A creation that the records had forgotten landed after a lookup had denied its name](forgotten-creation-landed-after-a-lookup.md)
 - [A drain was answered from records that nobody had checked](drain-answered-from-unchecked-records.md) (since fixed)
+- [A drain attached a tenant again that had already arrived](a-drain-attached-a-tenant-that-had-arrived.md)
 - [A move whose target failed got a final conflict](move-blamed-another-request.md)
 - [Tenants were moved to a server that refused the controller](move-into-a-server-that-refused.md)
 - [A detach that had to be repeated was never sent](repeated-detach-never-sent.md)
@@ -1014,9 +1016,11 @@ test now takes a little whenever it sees no charge, which moves that point. Its 
 |---|---|---|
 | The test of retention by position allowed 120 pages in the bucket, and reached that in 1 of 4,000 runs on a busy machine. Its writer raced with the disk's real threads. When a compaction was late, one image covered 26 deltas, and expired deltas wait for the horizon to reach the next image unless they are more than twice what is retained. The server was right. | The test's disk runs on the test's own thread. The same bound is checked at 13 lengths of log, which leave 60 to 80 pages. A second test makes compaction late on purpose, which leaves up to 161, and checks the planner's own bound. | `retention_by_position_trails…`, `a_late_compaction_leaves…` (`tenant`) |
 
-`a_client_that_wrote_in_an_earlier_generation…` kills a server and demands that its unsaved log is gone. That log is larger than a layer, so the server
-set out to save it unasked, and the kill raced with the commit. A reviewer of the tests found this by delaying their steps at random. The server is now
-cut off from the store until it has been killed. The workload and the demands are the same.
+`a_client_that_wrote_in_an_earlier_generation…` kills a server and demands that its unsaved log is
+gone. That log is larger than a layer, so the server set out to save it unasked, and the kill raced
+with the commit. A model's review of the tests found this by delaying their steps at random. The
+server is now cut off from the store until it has been killed. The workload and the demands are the
+same.
 
 `every_read_is_exact_with_a_cache_far_smaller_than_the_pages` once had 494 hits, where it demands over 500. Every answer was exact. Its
 disk ran on real threads, whose order decided what was cached, so one seed gave anything from 666 to 1,330 hits. The disk now

@@ -55,9 +55,41 @@ after each registration, and otherwise answers from memory.
 
 If the leader changes during an outage of the store, other clients' undurable WAL stays hidden until the outage ends.
 
-**One case is open.** A lone controller that has been replaced while it runs still confirms its own owners, and
-[no rule](two-lone-controllers-both-lead.md) can tell that from an outage of the store. The first option would close it. So would a lone
-controller that confirms routes only while its last listing of the claims is fresh, and fails nothing over until a predecessor's has
-aged. Either hides other clients' undurable WAL in every outage of the store. Neither has been built.
-
 The tests are `undurable_wal_is_shown_only_if_its_owner_passes_a_head_check` and `an_owner_whose_lease_a_new_leader_renews`.
+
+## A replaced lone controller
+
+A lone controller that has been replaced while it runs still confirms its own owners: for 5 s, or for as long as it cannot
+reach the bucket. [No rule](two-lone-controllers-both-lead.md) can tell the latter from an outage of the store. So
+any fix must hide other clients' undurable WAL in every outage.
+
+| Option | Verdict |
+|---|---|
+| It confirms routes only while its last listing of the claims is fresh, and fails nothing over until a predecessor's has aged. | Not built. It rests on clocks and delays failovers after each restart. New handles need a confirmed route, so they could not read even durable WAL in an outage. |
+| A confirmation waits for a listing of the claims that began after the lookup. | Not built. A successor attaches tenants without waiting for its claim to be stored, so the listing proves too little. |
+| A head check for every new position, in every cluster. | Clusters on etcd would pay for nothing. |
+| The same, if the route says `lone`. | Chosen. It rests on no clock, and the server needs no change. |
+
+The library first sends *check owner* as before, which is answered from memory with the marks. It asks for the head check only if
+the position is above the durable one, and has been neither checked nor written by this client. Without that first
+step, `lsn_at_ms`, `commits` and `mark_before` would fail in an outage even for durable WAL, because their answers do not say what is durable.
+Reads of durable WAL, and reads that name a generation, run no new code.
+
+SQLite asks for the marks at the start of each transaction, so one commit that waits for the store would have stopped all its readers. But it
+reads only durable commits, and needs no check at all. The option `checks_undurable_wal` turns the checks off for it, for PostgreSQL, for `token issue` and
+for those `tidewell tenant` commands that show only a tenant's state. The first version of that option skipped only the new head check.
+To skip all of them is simpler to explain, and also saves SQLite the lookup at each commit of another process.
+
+The tests are in `cluster/lone_controllers.rs`. Against the former controller, both `marks` and a read showed the replaced owner's WAL,
+within the 5 s and while cut off. The cost of the additional LIST has not been measured.
+
+An independent test then found that `explain` still returned such a page. It now makes the same check.
+
+Before it lists the claims, the first controller may attach a tenant again, and so replace its successor's owner. So controllers on etcd
+say `lone` too, while the bucket has a claim and until they have looked. A claim is never removed, so a cluster that once had a lone controller
+pays for ever. The test shows that they say it, and does not stage the return of the tenant.
+
+### What remains
+
+The commands that print a tenant's state skip the checks, so their ingested LSN and digest can be a replaced owner's. Hiding those would also hide
+the backlog from an operator in every outage of the store. Assumption G makes no such exception, so this is a known issue.

@@ -45,3 +45,4 @@ the refusal once the controller has stopped.
 A lone controller costs 17,280 LISTs a day. Until its next check, a replaced owner may still answer. A server
 that never hears the replaced controller's refusal keeps a lease that this controller had renewed, until the
 owner next commits or checks its head. So assumption G still asks the operator to stop the first controller.
+The client library [hides the WAL](the-library-showed-a-replaced-owners-wal.md#a-replaced-lone-controller) that such an owner takes.

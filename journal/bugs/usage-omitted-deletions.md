@@ -1,6 +1,6 @@
 # Usage omitted deletions
 
-This is partly open.
+What remains is [a stated limit](../../docs/operating/limits-and-usage.md#usage).
 
 ## Who found it
 
