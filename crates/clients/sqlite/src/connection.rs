@@ -2,7 +2,7 @@
 //!
 //! | SQLite | Here |
 //! |---|---|
-//! | takes a shared lock | move to the newest commit, and stay there; a writer first waits for the write lock |
+//! | takes a shared lock | move to the newest commit, stay there, and fetch the first page; a writer first waits for the write lock |
 //! | takes a reserved lock | take the write lock, or say "busy" |
 //! | writes, truncates | change the draft |
 //! | is about to sync | commit the draft, or only prepare to: see [`Turn`] |
@@ -24,7 +24,7 @@ use crate::database::{Database, Intent};
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::index_prefetch::IndexPrefetch;
-use crate::layout::{WAL_FLAGS, is_in_wal_mode};
+use crate::layout::{HEADER_PAGE, WAL_FLAGS, is_in_wal_mode, page_bytes};
 use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
@@ -126,7 +126,10 @@ impl Connection {
 
     /// `intent` matters only when a transaction begins.
     pub fn lock(&mut self, to: Lock, intent: Intent) -> Result<(), Failure> {
-        self.begin_unless_locked(intent)?;
+        if self.lock == Lock::None {
+            self.runtime.block_on(self.database.begin(intent))?;
+            self.pin_first_page().inspect_err(|_| self.unlock(Lock::None))?;
+        }
         if to == Lock::Write && self.lock < Lock::Write {
             self.check()?;
             self.runtime.block_on(self.database.lock())?;
@@ -149,7 +152,9 @@ impl Connection {
 
     /// The position that the open transaction reads, or that the next one would.
     pub fn lsn(&mut self) -> Result<Lsn, Failure> {
-        self.begin_unless_locked(Intent::Read)?;
+        if self.lock == Lock::None {
+            self.runtime.block_on(self.database.begin(Intent::Read))?;
+        }
         Ok(self.database.snapshot.lsn())
     }
 
@@ -387,11 +392,15 @@ impl Connection {
         self.runtime.block_on(self.database.release_lock());
     }
 
-    fn begin_unless_locked(&mut self, intent: Intent) -> Result<(), Failure> {
-        if self.lock == Lock::None {
-            self.runtime.block_on(self.database.begin(intent))?;
-        }
-        Ok(())
+    /// SQLite reads its first page after every shared lock, and may ignore an error of that read.
+    fn pin_first_page(&mut self) -> Result<(), Failure> {
+        self.fetch(|this| {
+            let snapshot = &mut this.database.snapshot;
+            this.runtime.block_on(async {
+                let bytes = page_bytes(&*snapshot.page(HEADER_PAGE).await?);
+                snapshot.pin(bytes).await
+            })
+        })
     }
 
     fn check(&self) -> Result<(), Failure> {

@@ -48,10 +48,15 @@ pub fn file_bytes(header: &Page) -> u64 {
         // Anything but zeros is shown to SQLite, which will say that it is not a database.
         return if *header == [0; PAGE_BYTES] { 0 } else { PAGE_BYTES as u64 };
     }
-    // The size is big-endian with 1 for 65,536, which this reading of it covers too.
-    let page_bytes = u32::from_le_bytes([0, header[16], header[17], 0]);
     let pages = u32::from_be_bytes([header[28], header[29], header[30], header[31]]);
-    u64::from(page_bytes) * u64::from(pages)
+    page_bytes(header) * u64::from(pages)
+}
+
+/// The size of SQLite's pages in the file that starts with this page, or 0 if that is no database.
+pub fn page_bytes(header: &Page) -> u64 {
+    // The size is big-endian with 1 for 65,536, which this reading of it covers too.
+    let bytes = u32::from_le_bytes([0, header[16], header[17], 0]).min(1 << 16);
+    if header.starts_with(SQLITE_MAGIC) { bytes.into() } else { 0 }
 }
 
 /// Where the header counts commits.

@@ -39,6 +39,8 @@ pub struct Snapshot {
     /// The newest commit of this connection's own, or else `base`.
     lsn: Lsn,
     cache: Cache<PageNo, Arc<Page>>,
+    /// The first pages of the file, which the cache cannot evict.
+    pinned: Vec<Arc<Page>>,
     file_bytes: Option<u64>,
     read_ahead: ReadAhead,
     pub pipeline: ScanPipeline,
@@ -93,6 +95,7 @@ impl Snapshot {
             witness: None,
             lsn: durable.lsn,
             cache: new_cache(cache_pages),
+            pinned: Vec::new(),
             file_bytes: None,
             pipeline: ScanPipeline::new(read_ahead.most_pages),
             read_ahead,
@@ -126,6 +129,7 @@ impl Snapshot {
             Some(pages) => pages.iter().for_each(|page| drop(self.cache.remove(page))),
             None => self.cache.clear(),
         }
+        self.pinned.clear();
         self.file_bytes = None;
     }
 
@@ -183,6 +187,7 @@ impl Snapshot {
     /// Moves to a commit of this connection's own, which is durable.
     pub fn apply(&mut self, at: Position, pages: impl Iterator<Item = (PageNo, Arc<Page>)>) {
         self.pipeline.clear();
+        self.pinned.clear();
         pages.for_each(|(number, page)| self.cache.insert(number, page));
         (self.base, self.lsn, self.file_bytes) = (at, at.lsn, None);
     }
@@ -194,7 +199,20 @@ impl Snapshot {
 
     /// The page, if it is in memory.
     pub fn at_hand(&self, number: PageNo) -> Option<&Arc<Page>> {
-        self.cache.get(&number)
+        let pinned =
+            number.0.checked_sub(HEADER_PAGE.0).and_then(|at| self.pinned.get(at as usize));
+        pinned.or_else(|| self.cache.get(&number))
+    }
+
+    /// Fetches the first `bytes` of the file, so that no read of them can fail. It unpins the rest.
+    pub async fn pin(&mut self, bytes: u64) -> Result<(), Failure> {
+        let last = last_page(bytes).max(HEADER_PAGE);
+        self.pinned.truncate(last.0 as usize);
+        for number in HEADER_PAGE.0 + self.pinned.len() as u64..=last.0 {
+            let page = self.page(PageNo(number)).await?;
+            self.pinned.push(page);
+        }
+        Ok(())
     }
 
     pub async fn page(&mut self, number: PageNo) -> Result<Arc<Page>, Failure> {

@@ -110,10 +110,12 @@ async fn writers_behind_a_commit_that_met_an_outage_are_refused_whatever_their_b
 async fn while_the_server_is_storeless_a_write_is_refused_for_good_and_reads_go_on() {
     let rig = Rig::for_sqlite(1).await;
     rig.open("shop").await.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
-    let mut first = rig.open("inn?timeout=2").await;
-    first.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    rig.open("inn").await.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    let mut first = rig.open_hasty("inn", 2).await;
+    first.ok_in_time(ROWS).await;
+    first.ok_in_time("BEGIN IMMEDIATE;").await;
     rig.store().set_faults(&outage()).await.unwrap();
-    first.fails("INSERT INTO t VALUES (2);", "disk I/O error").await;
+    first.fails("INSERT INTO t VALUES (2); COMMIT;", "disk I/O error").await;
     await_storeless(&rig, true).await;
 
     // Each would otherwise wait for longer than the test does.

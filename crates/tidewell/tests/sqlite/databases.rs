@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use tidewell_client::{Tenant, WriterOptions};
 use tidewell_types::{Change, Entry, Lsn, PageNo};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 use crate::shell::{PATIENCE, Shell};
 
 impl Rig {
@@ -35,6 +35,17 @@ impl Rig {
 
     pub async fn open(&self, name: &str) -> Shell {
         Shell::open(&self.cluster.url(), name).await.unwrap()
+    }
+
+    /// Opens a tenant with a `timeout` that a busy machine can miss.
+    pub async fn open_hasty(&self, tenant: &str, seconds: u32) -> Shell {
+        let (name, mut shell) = (format!("{tenant}?timeout={seconds}"), None);
+        let opens = async || {
+            shell = Shell::open(&self.cluster.url(), &name).await.ok();
+            shell.is_some()
+        };
+        eventually("the tenant was opened", opens).await;
+        shell.unwrap()
     }
 
     pub async fn local(&self, name: &str) -> Shell {

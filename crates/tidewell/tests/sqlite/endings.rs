@@ -36,8 +36,8 @@ async fn many_commits_that_change_nothing_fail_no_reader_in_an_outage() {
     let rig = Rig::for_sqlite(1).await;
     let mut writer = rig.open("shop").await;
     writer.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
-    let mut reader = rig.open("shop?timeout=5").await;
-    reader.ok(ROWS).await;
+    let mut reader = rig.open_hasty("shop", 5).await;
+    reader.ok_in_time(ROWS).await;
     rig.store().set_faults(&outage()).await.unwrap();
     writer.ok(&"DELETE FROM t WHERE 0;".repeat(60)).await;
     reader.run(ROWS).await.expect("the reader waited for the store");

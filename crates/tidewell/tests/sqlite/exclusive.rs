@@ -227,7 +227,7 @@ async fn an_exclusive_connection_goes_on_after_a_transaction_that_was_too_large(
 async fn an_exclusive_connection_finishes_a_commit_in_doubt_and_never_undoes_it() {
     let rig = Rig::for_sqlite(1).await;
     rig.open("shop").await.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
-    let mut hasty = rig.open("shop?timeout=3").await;
+    let mut hasty = rig.open_hasty("shop", 3).await;
     while hasty.run("PRAGMA locking_mode=EXCLUSIVE; BEGIN IMMEDIATE;").await.is_err() {}
     rig.store().set_faults(&outage()).await.unwrap();
     hasty.fails("INSERT INTO t VALUES (2); COMMIT;", "disk I/O error").await;

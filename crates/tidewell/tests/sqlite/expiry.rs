@@ -408,64 +408,6 @@ async fn a_survivors_first_statement_goes_by_the_new_schema() {
 }
 
 #[tokio::test]
-async fn a_connection_that_cannot_reach_its_tenant_does_not_deny_a_new_table() {
-    const NEW: &str = "SELECT * FROM payments;";
-    let (rig, mut author) = start().await;
-    let mut shell = rig.open("shop?timeout=2").await;
-    shell.ok(ROWS).await;
-    let mut exporter = rig.open("shop?timeout=2").await;
-    exporter.ok(ROWS).await;
-    author.ok("CREATE TABLE payments AS SELECT 500 AS x;").await;
-    rig.cluster.kill(Node::Server(0)).await;
-    shell.fails(NEW, "disk I/O error").await;
-    let copy = rig.dir.path().join("copy.db");
-    exporter.run(&format!(".backup {}", copy.display())).await.unwrap_err();
-    assert_eq!(copy.metadata().unwrap().len(), 0);
-    rig.restart(Node::Server(0)).await;
-    author.ok(ROWS).await;
-    for survivor in [&mut shell, &mut exporter] {
-        assert_eq!(survivor.ok(NEW).await, "500");
-        assert_eq!(survivor.checked_contents().await, author.checked_contents().await);
-    }
-}
-
-#[tokio::test]
-async fn nor_does_it_deny_the_table_to_a_statement_that_a_function_prepares() {
-    const PROGRAM: &str = r#"
-import os, signal
-def outcome(db, sql):
-    try:
-        return db.execute(sql).fetchall()[0][0]
-    except (sqlite3.Error, MemoryError) as error:
-        return str(error) or "out of memory"
-
-author, heard = connect("file:shop?vfs=tidewell"), []
-author.execute("CREATE TABLE t AS SELECT 1")
-direct, beside = connect("file:shop?vfs=tidewell&timeout=1"), connect(":memory:")
-beside.execute("ATTACH 'file:shop?vfs=tidewell&timeout=1' AS shop")
-for db in direct, beside:
-    db.execute("SELECT * FROM t").fetchall()
-    db.create_function("ask", 0, lambda db=db: heard.append(outcome(db, "SELECT * FROM payments")))
-author.execute("CREATE TABLE payments AS SELECT 500")
-os.kill(SERVER, signal.SIGSTOP)
-for db in direct, beside:
-    outcome(db, "SELECT ask()")
-    heard.append(outcome(db, "SELECT * FROM t"))
-os.kill(SERVER, signal.SIGCONT)
-author.execute("SELECT * FROM t").fetchall()
-for db in direct, beside:
-    outcome(db, "SELECT ask()")
-print(*heard, sep=", ")
-"#;
-    let rig = Rig::for_sqlite(1).await;
-    let program = format!("SERVER = {}{PROGRAM}", rig.cluster.pid(Node::Server(0)).unwrap());
-    assert_eq!(
-        crate::python::run(&rig, &program).await,
-        "out of memory, disk I/O error, out of memory, disk I/O error, 500, 500"
-    );
-}
-
-#[tokio::test]
 async fn a_restart_of_the_server_changes_no_schema_version() {
     let (rig, mut shell) = start().await;
     let before = shell.ok("PRAGMA schema_version;").await;

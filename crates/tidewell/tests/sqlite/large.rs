@@ -64,9 +64,11 @@ async fn rewriting_more_than_the_client_may_hold_is_rolled_back_or_committed_wit
 }
 
 /// Begins the import's commit in an outage, and returns once the server is uploading its parts.
-async fn begin_stuck_import(rig: &Rig, name: &str) -> Shell {
-    let mut shell = rig.open(name).await;
-    shell.ok(&format!("CREATE TABLE before(x); BEGIN; {IMPORT}")).await;
+async fn begin_stuck_import(rig: &Rig, timeout_seconds: u32) -> Shell {
+    rig.open("shop").await.ok("CREATE TABLE before(x);").await;
+    let mut shell = rig.open_hasty("shop", timeout_seconds).await;
+    shell.ok_in_time("BEGIN IMMEDIATE;").await;
+    shell.ok(IMPORT).await;
     rig.store().set_faults(&outage()).await.unwrap();
     shell.send("COMMIT;").await;
     shell
@@ -90,7 +92,7 @@ async fn a_large_commit_outlasts_a_crash_of_the_server_between_its_parts() {
 #[tokio::test]
 async fn a_large_commit_that_fails_in_an_outage_is_absent_and_the_connection_goes_on() {
     let rig = Rig::for_sqlite(1).await;
-    let mut shell = begin_stuck_import(&rig, "shop?timeout=3").await;
+    let mut shell = begin_stuck_import(&rig, 3).await;
     assert!(shell.answer().await.unwrap_err().contains("disk I/O error"));
     rig.store().set_faults(&Default::default()).await.unwrap();
     let write = "INSERT INTO before VALUES (1);";

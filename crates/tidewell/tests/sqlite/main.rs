@@ -29,4 +29,5 @@ mod slow_link;
 mod statements;
 mod tokens;
 mod undurable;
+mod unreadable;
 mod writers;

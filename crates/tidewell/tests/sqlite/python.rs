@@ -1,15 +1,24 @@
 //! Debian's Python, for the calls that the shell cannot make.
 
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::rig::Rig;
 use crate::shell::{PATIENCE, extension};
 
+/// `CHECK_PYTHON` names another, such as one with a newer SQLite.
+const PYTHON: &str = "/usr/bin/python3";
+
 const PRELUDE: &str = r#"
 import sqlite3, sys
 def connect(name):
     return sqlite3.connect(name, uri=True, isolation_level=None)
+def rig(order):
+    print("rig:", order, flush=True)
+    sys.stdin.readline()
 loader = connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
@@ -50,12 +59,40 @@ pub async fn run_without_tracing(rig: &Rig, program: &str) -> String {
 }
 
 async fn run_after(setup: &str, rig: &Rig, program: &str) -> String {
-    let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", &format!("{setup}{PRELUDE}{program}")]).arg(extension());
+    let program = format!("{setup}{PRELUDE}{program}");
+    converse(rig, &program, async |order| panic!("nobody is there to {order}")).await
+}
+
+/// As [`run`]. The program can call `rig(order)`, which returns once `obey` has carried that out.
+pub async fn run_with_orders(rig: &Rig, program: &str, obey: impl AsyncFnMut(&str)) -> String {
+    converse(rig, &format!("{PRELUDE}{program}"), obey).await
+}
+
+async fn converse(rig: &Rig, program: &str, mut obey: impl AsyncFnMut(&str)) -> String {
+    let mut python = Command::new(std::env::var("CHECK_PYTHON").unwrap_or(PYTHON.into()));
+    python.args(["-c", program]).arg(extension());
     python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
     // glibc then overwrites freed memory.
     python.env("MALLOC_PERTURB_", "85").kill_on_drop(true);
-    let output = timeout(PATIENCE, python.output()).await.expect("Python hangs").unwrap();
-    assert!(output.status.success(), "{output:?}");
-    String::from_utf8(output.stdout).unwrap().trim_end().into()
+    python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut python = python.spawn().unwrap();
+    let mut input = python.stdin.take().unwrap();
+    let mut lines = BufReader::new(python.stdout.take().unwrap()).lines();
+    let listen = async {
+        let mut printed = Vec::new();
+        while let Some(line) = lines.next_line().await.unwrap() {
+            let Some(order) = line.strip_prefix("rig: ") else {
+                printed.push(line);
+                continue;
+            };
+            obey(order).await;
+            input.write_all(b"\n").await.unwrap();
+        }
+        printed.join("\n")
+    };
+    let both = async { tokio::join!(listen, python.wait_with_output()) };
+    let (printed, output) = timeout(PATIENCE, both).await.expect("Python hangs");
+    let output = output.unwrap();
+    assert!(output.status.success(), "{printed}\n{output:?}");
+    printed.trim_end().into()
 }

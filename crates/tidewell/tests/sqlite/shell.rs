@@ -9,7 +9,7 @@ use rustix::process::{
 };
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// For what must happen: only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(180);
@@ -108,6 +108,20 @@ impl Shell {
                 let why = self.run("PRAGMA tidewell_error;").await;
                 panic!("{lines}\nfailed: {text}\n{why:?}")
             }
+        }
+    }
+
+    /// Repeats `lines` while a short `timeout` makes them fail. They must have no effect.
+    pub async fn ok_in_time(&mut self, lines: &str) -> String {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let text = match self.run(lines).await {
+                Ok(text) => return text,
+                Err(text) => text,
+            };
+            let why = self.ok("PRAGMA tidewell_error;").await;
+            let is_late = text.contains("disk I/O error") && why.starts_with("unavailable");
+            assert!(is_late && Instant::now() < deadline, "{lines}\nfailed: {text}\n{why}");
         }
     }
 

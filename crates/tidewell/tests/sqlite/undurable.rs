@@ -47,7 +47,7 @@ pub async fn wait_until_lock_is_held(rig: &Rig, tenant: &str, wanted: bool) {
 async fn run_beside_a_commit_that_is_lost(commit: &str, statements: &str) -> String {
     let (rig, mut first) = start().await;
     first.ok("CREATE UNIQUE INDEX names ON guests(name); PRAGMA user_version=1;").await;
-    let mut second = rig.open("inn?timeout=3").await;
+    let mut second = rig.open_hasty("inn", 3).await;
     eventually("the schema is read", async || second.run(NAMES).await.is_ok()).await;
     let hold = Hold { limit: Some(1), ..Hold::before(Method::Put, "index/") };
     let hold = rig.store().hold(hold).await.unwrap();

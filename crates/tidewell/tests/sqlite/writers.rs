@@ -148,7 +148,7 @@ async fn after_a_crash_others_neither_miss_nor_displace_the_commit_of_a_paused_w
 #[tokio::test]
 async fn a_full_commit_is_not_confirmed_while_the_store_is_down_and_happens_at_most_once() {
     let (rig, _first) = start().await;
-    let mut hasty = rig.open("inn?timeout=3").await;
+    let mut hasty = rig.open_hasty("inn", 3).await;
     while hasty.run("BEGIN IMMEDIATE;").await.is_err() {}
     rig.store().set_faults(&Faults { down: true, ..Faults::default() }).await.unwrap();
     hasty.fails(&format!("{} COMMIT;", admit("bo")), "disk I/O error").await;
