@@ -72,6 +72,13 @@ impl WriteLock {
         Ok(marks)
     }
 
+    /// The marks, unless another writer holds the lock. This takes one request, and holds the lock for a
+    /// millisecond. It is for a writer that works without the lock, but gives way to one that has it.
+    pub async fn marks_if_free(&self) -> Result<Option<Marks>, Error> {
+        let timeout = self.shared.tenant.context.deadline;
+        self.shared.request(Duration::from_millis(1), Duration::ZERO, timeout).await
+    }
+
     /// Lets the lock pass to the next writer after `delay`, unless it is acquired again by then.
     /// If the server cannot be told, the lock runs out by itself.
     pub async fn release_after(&mut self, delay: Duration) {
