@@ -92,6 +92,9 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<()> {
+    if std::env::args_os().next().is_some_and(|name| name == postgres::watchdog::NAME) {
+        return postgres::watchdog::run();
+    }
     settings::tidy_environment();
     // This precedes the settings, since those may come from a pipe that can be read only once.
     if std::env::args_os().nth(1).is_some_and(|command| command == "server" || command == "bench") {

@@ -8,6 +8,7 @@ mod lineage;
 mod settings;
 mod supervisor;
 mod transfer;
+pub mod watchdog;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -1,19 +1,30 @@
-//! A primary's three tasks: one cuts and appends, one notes what is durable, and one watches the tenant.
+//! A primary's writing: one task cuts, appends and [drops](drops), and one [watches](watch) the tenant.
 //!
 //! The client library's writer resends entries through failovers and moves. It also keeps them
 //! through a refusal that an operator can end, as of a full tenant or an expired token. Syncs then
 //! wait, and the file system fails only once it has run out of patience.
 
+mod drops;
+mod watch;
+
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use tidewell_client::{LogWriter, Tenant};
-use tidewell_types::{ErrorCode, Lsn};
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tidewell_client::{LogWriter, Progress, Tenant, WriterOptions};
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{ErrorCode, Lsn, Mark};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use self::drops::Pace;
 use crate::Error;
-use crate::filesystem::{POLL_INTERVAL, Shared, State};
+use crate::filesystem::{Shared, State};
+use crate::lease::Expiry;
+use crate::takeover::Fence;
+use crate::volume::Cut;
 
 /// Changes that nobody syncs are cut after this long, which is how exact a time in the past is.
 const CUT_DELAY: Duration = Duration::from_millis(100);
@@ -23,114 +34,102 @@ const FLUSH_BYTES: usize = 4 << 20;
 pub struct Committer {
     shared: Arc<Shared>,
     tenant: Tenant,
-    writer: LogWriter,
+    /// It is replaced when a drop is abandoned.
+    writer: Mutex<Arc<LogWriter>>,
+    /// The end of each entry that this primary has appended, from a recent durable one on.
+    own_marks: Mutex<VecDeque<Mark>>,
+    /// Whether a successor has asked for its turn at the end of the WAL.
+    is_yielding: AtomicBool,
+    /// Whether the writer may be in conflict with an abandoned drop, and not with a successor.
+    is_abandoning_drop: AtomicBool,
 }
 
 impl Committer {
     /// Runs until the file system has failed. The writer is then dropped, and sends nothing more.
-    pub async fn run(shared: Arc<Shared>, tenant: Tenant, writer: LogWriter) {
-        let committer = Committer { shared, tenant, writer };
+    pub async fn run(
+        shared: Arc<Shared>,
+        tenant: Tenant,
+        fence: Fence,
+        lease: tokio::sync::watch::Sender<Expiry>,
+    ) {
+        let committer = Committer {
+            writer: Mutex::new(open_writer(&shared, &tenant, fence.marks)),
+            shared,
+            tenant,
+            own_marks: Mutex::new([fence.marks.durable].into()),
+            is_yielding: AtomicBool::new(false),
+            is_abandoning_drop: AtomicBool::new(false),
+        };
         let Err(error) = tokio::select! {
             biased;
             _ = committer.shared.failure.wait() => return,
             failed = committer.cut() => failed,
-            failed = committer.note_durable() => failed,
-            failed = committer.watch() => failed,
+            failed = committer.watch(fence.primary.name, lease) => failed,
         };
         committer.shared.fail(error);
     }
 
+    fn writer(&self) -> Arc<LogWriter> {
+        self.writer.lock().clone()
+    }
+
     async fn cut(&self) -> Result<Infallible, Error> {
-        let (mut flushed_lsn, mut unflushed_bytes) = (Lsn(0), 0);
+        let (mut flushed_lsn, mut unflushed_bytes, mut pace) = (Lsn(0), 0, Pace::new());
         loop {
             let is_urgent = move |state: &State| {
                 let volume = &state.files.volume;
                 state.wanted_lsn > flushed_lsn.max(volume.durable_lsn()) || volume.is_entry_full()
             };
-            self.until(|state| state.files.has_changes() || is_urgent(state)).await;
+            let has_garbage = self.shared.state.lock().files.tree.is_drop_due();
+            tokio::select! {
+                biased;
+                () = self.until(|state| state.files.has_changes() || is_urgent(state)) => {}
+                () = sleep_until(pace.next_at), if has_garbage => {}
+            }
             _ = timeout(CUT_DELAY, self.until(is_urgent)).await;
-            let cut = {
+            self.until(|_| !self.is_yielding.load(SeqCst)).await;
+            let (cut, drop) = {
                 let files = &mut self.shared.state.lock().files;
-                files.has_changes().then(|| files.cut())
+                let cut = files.has_changes().then(|| files.cut());
+                let is_due = files.tree.is_drop_due() && Instant::now() >= pace.next_at;
+                (cut, is_due.then(|| files.cut_drop(pace.max_blocks)))
             };
             self.shared.progressed.notify_waiters();
             if let Some(cut) = cut {
-                let entry = [cut.entry()];
-                unflushed_bytes += entry[0].encoded_bytes();
-                while !self.writer.try_append_all(&entry).map_err(|why| self.verdict(why))? {
-                    let progressed = self.shared.progressed.notified();
-                    self.writer.begin_flush();
-                    progressed.await;
-                }
+                unflushed_bytes += self.append(&cut).await?;
             }
-            let progress = self.writer.progress();
+            if let Some((drop, garbage)) = drop {
+                self.drop_garbage(drop, garbage, &mut pace).await?;
+            }
+            let progress = self.writer().progress();
             let is_crowded = self.shared.state.lock().files.volume.is_crowded();
             if unflushed_bytes >= FLUSH_BYTES || is_crowded {
                 self.shared.want_durable(progress.appended.lsn);
             }
             if self.shared.state.lock().wanted_lsn > flushed_lsn.max(progress.durable.lsn) {
                 (flushed_lsn, unflushed_bytes) = (progress.appended.lsn, 0);
-                self.writer.begin_flush();
+                self.writer().begin_flush();
             }
             // The writer's tasks share this thread, and should send the entry before the next diff.
             tokio::task::yield_now().await;
         }
     }
 
+    /// Waits for room in the writer, and returns the entry's size.
+    async fn append(&self, cut: &Cut) -> Result<usize, Error> {
+        let (writer, entry) = (self.writer(), [cut.entry()]);
+        while !writer.try_append_all(&entry).map_err(|why| self.verdict(why))? {
+            let progressed = self.shared.progressed.notified();
+            writer.begin_flush();
+            progressed.await;
+        }
+        self.own_marks.lock().push_back(writer.progress().appended);
+        Ok(entry[0].encoded_bytes())
+    }
+
     async fn until(&self, holds: impl Fn(&State) -> bool) {
         while !holds(&self.shared.state.lock()) {
             self.shared.work.notified().await;
-        }
-    }
-
-    async fn note_durable(&self) -> Result<Infallible, Error> {
-        loop {
-            let durable_lsn = self.writer.progress().durable.lsn;
-            self.shared.state.lock().files.volume.note_durable(durable_lsn);
-            self.shared.progressed.notify_waiters();
-            match self.writer.wait_durable(Lsn(durable_lsn.0.saturating_add(1))).await {
-                Ok(_) => {}
-                Err(error) if is_final(&error) => return Err(self.verdict(error)),
-                Err(_) => sleep(POLL_INTERVAL).await,
-            }
-        }
-    }
-
-    /// An idle primary sends nothing that could be refused, so it has to look for a successor. One
-    /// that cannot look may have been replaced, and must not go on answering for ever.
-    async fn watch(&self) -> Result<Infallible, Error> {
-        let Shared { tenant: name, patience, .. } = &*self.shared;
-        let tenant = self.tenant.with_deadline((*patience).min(8 * POLL_INTERVAL));
-        let (mut well_at, mut durable_lsn, mut reported) = (Instant::now(), Lsn(0), None);
-        loop {
-            sleep(POLL_INTERVAL).await;
-            let (marks, progress) = (tenant.marks().await, self.writer.progress());
-            if marks.as_ref().is_ok_and(|marks| marks.ingested.lsn > progress.appended.lsn) {
-                return Err(Error::Fenced(name.clone()));
-            }
-            let is_stuck = progress.durable.lsn == durable_lsn
-                && self.shared.state.lock().wanted_lsn > durable_lsn;
-            durable_lsn = progress.durable.lsn;
-            if marks.is_ok() && !is_stuck {
-                well_at = Instant::now();
-            }
-            let trouble = marks.err().or_else(|| self.writer.trouble());
-            match trouble {
-                Some(error) if is_final(&error) => return Err(self.verdict(error)),
-                _ if well_at.elapsed() >= *patience => {
-                    let silence = || tidewell_types::Error::unavailable("a flush is unanswered");
-                    return Err(Error::GaveUp(
-                        name.clone(),
-                        *patience,
-                        trouble.unwrap_or_else(silence),
-                    ));
-                }
-                Some(error) if reported.replace(error.code) != Some(error.code) => {
-                    tracing::warn!("waiting for {name}, for up to {patience:?}: {error}");
-                }
-                None if reported.take().is_some() => tracing::info!("{name} answers again"),
-                _ => {}
-            }
         }
     }
 
@@ -140,6 +139,15 @@ impl Committer {
             _ => error.into(),
         }
     }
+}
+
+/// A writer that continues this primary's own WAL, and tells the volume what is durable.
+fn open_writer(shared: &Arc<Shared>, tenant: &Tenant, marks: Marks) -> Arc<LogWriter> {
+    shared.note_durable(marks.durable.lsn);
+    let shared = shared.clone();
+    let on_progress = Arc::new(move |progress: Progress| shared.note_durable(progress.durable.lsn));
+    let options = WriterOptions { on_progress: Some(on_progress), ..WriterOptions::default() };
+    Arc::new(tenant.open_writer_at(marks, options))
 }
 
 fn is_final(error: &tidewell_types::Error) -> bool {

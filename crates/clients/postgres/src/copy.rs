@@ -85,7 +85,7 @@ fn walk(tree: &Tree, top: &Path) -> Result<Vec<Item>, Errno> {
     let (mut items, mut directories) = (Vec::new(), vec![(top.to_owned(), resolve(tree, top)?)]);
     while let Some((directory, ino)) = directories.pop() {
         for node in tree.list(ino, 0)? {
-            let (record, size) = (&node.record, node.size()?);
+            let (record, size) = (&node.record, node.size());
             let path = directory.join(OsStr::from_bytes(&record.name));
             directories.extend(record.is_directory.then(|| (path.clone(), record.ino)));
             items.push(Item { path, is_directory: record.is_directory, mode: record.mode, size });
@@ -124,7 +124,7 @@ impl FileSystem {
                 let (parent, name) = locate(tree, path)?;
                 let ino =
                     tree.find(parent, name).or_else(|_| tree.create(parent, name, false, 0o600))?;
-                Ok((ino, tree.node(ino)?.size()?))
+                Ok((ino, tree.node(ino)?.size()))
             })?;
             self.write(ino, size, data).await
         };

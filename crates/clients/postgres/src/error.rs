@@ -15,6 +15,12 @@ pub enum Error {
     /// The header or the inode table cannot be decoded.
     #[error("the file system in {0} cannot be read: {1}")]
     Malformed(TenantName, Malformed),
+    /// Recovery has met damage in this file of `pg_wal`, which it would have taken for the WAL's end.
+    #[error(
+        "pg_wal/{1} in {0} is damaged, so PostgreSQL cannot recover every commit; put back the \
+         object that the log names, or restore an earlier state"
+    )]
+    DamagedWal(TenantName, String),
     /// Another writer has appended to the tenant, so this one never can again.
     #[error("another primary has taken over {0}")]
     Fenced(TenantName),

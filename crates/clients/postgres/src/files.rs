@@ -25,8 +25,12 @@ use tidewell_types::Lsn;
 use crate::error::errno;
 use crate::layout::{BLOCK_BYTES, Ino, MAX_FILE_BYTES, page_of};
 use crate::role::Role;
-use crate::tree::Tree;
-use crate::volume::{Cut, Fetch, Promise, Volume, zeros};
+use crate::tree::{Garbage, Tree};
+use crate::volume::{Cut, Fetch, Promise, Stored, Volume, zeros};
+
+/// Where `pg_control` has the state of the database, and the state that ends a recovery.
+const CONTROL_STATE_BYTES: Range<usize> = 16..20;
+const DB_IN_PRODUCTION: u32 = 6;
 
 /// The start of a write to a relation's page. It lies within that page.
 #[derive(Clone, Debug)]
@@ -96,29 +100,50 @@ impl Reading {
 pub struct Files {
     pub tree: Tree,
     pub volume: Volume,
+    /// Whether the PostgreSQL on this mount has said in `pg_control` that its recovery is over.
+    has_recovered: bool,
 }
 
 impl Files {
+    pub fn new(tree: Tree, volume: Volume) -> Files {
+        Files { tree, volume, has_recovered: false }
+    }
+
+    /// Forgets what the users of an earlier mount have left behind.
+    pub fn begin_mount(&mut self) {
+        self.tree.forget_all();
+        self.has_recovered = false;
+    }
+
+    /// The file's name, if it is WAL and a recovery may be reading it.
+    pub fn wal_in_recovery(&self, ino: Ino) -> Option<String> {
+        let node =
+            self.tree.node(ino).ok().filter(|it| it.role == Role::Wal && !self.has_recovered);
+        node.map(|node| String::from_utf8_lossy(&node.record.name).into())
+    }
+
     pub fn read(&mut self, ino: Ino, offset: u64, length: u64) -> Result<Reading, Errno> {
         let node = self.tree.node_mut(ino)?;
-        let end = node.size()?.min(offset.saturating_add(length));
+        let end = node.size().min(offset.saturating_add(length));
         if end <= offset {
             return Ok(Reading::default());
         }
         let (valid, fragment) = (node.record.valid_blocks, node.fragment.clone());
         let blocks = offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES);
-        let ahead = node.read_ahead.after(blocks.clone(), valid);
-        let mut reading = self.request(ino, blocks.start..blocks.end.min(valid))?;
+        let ahead = node.read_ahead.after(blocks.clone(), valid, self.volume.room_to_read_ahead());
+        let mut reading = self.request(ino, blocks.start..blocks.end.min(valid), true)?;
         for blocks in ahead {
-            reading.fetches.extend(self.request(ino, blocks).into_iter().flat_map(|it| it.fetches));
+            reading
+                .fetches
+                .extend(self.request(ino, blocks, false).into_iter().flat_map(|it| it.fetches));
         }
         Ok(Reading { bytes: offset..end, fragment, ..reading })
     }
 
-    fn request(&mut self, ino: Ino, blocks: Range<u64>) -> Result<Reading, Errno> {
+    fn request(&mut self, ino: Ino, blocks: Range<u64>, will_wait: bool) -> Result<Reading, Errno> {
         let bytes = blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES;
         let pages = blocks.map(|block| page_of(ino, block));
-        let (promises, fetch) = self.volume.request(pages).map_err(errno)?;
+        let (promises, fetch) = self.volume.request(pages, will_wait).map_err(errno)?;
         Ok(Reading { fetches: Vec::from_iter(fetch), bytes, promises, fragment: None })
     }
 
@@ -210,14 +235,23 @@ impl Files {
         }
         match self.volume.get(page_of(ino, block))? {
             Some(page) => Ok(page),
-            None => Err(Blocked::Missing(self.request(ino, block..block + 1)?)),
+            None => Err(Blocked::Missing(self.request(ino, block..block + 1, true)?)),
         }
     }
 
     /// The block must be valid, or the first that is not.
     fn put(&mut self, ino: Ino, block: u64, page: Bytes) -> Result<(), Blocked> {
         let node = self.tree.node_mut(ino)?;
-        self.volume.put(page_of(ino, block), page, block >= node.record.stored_blocks)?;
+        if node.role == Role::Control && block == 0 {
+            self.has_recovered |= page[CONTROL_STATE_BYTES] == DB_IN_PRODUCTION.to_ne_bytes();
+        }
+        let stored = match block {
+            _ if block < node.record.valid_blocks => Stored::Content,
+            _ if block < node.record.stored_blocks => Stored::Garbage,
+            _ => Stored::Zeros,
+        };
+        self.volume.put(page_of(ino, block), page, stored)?;
+        node.rewritten_blocks = node.rewritten_blocks.max(block + 1);
         node.written_lsn = self.volume.open_lsn();
         if block >= node.record.valid_blocks {
             let record = self.tree.edit(ino)?;
@@ -255,6 +289,13 @@ impl Files {
 
     pub fn cut(&mut self) -> Cut {
         self.volume.cut(self.tree.cut())
+    }
+
+    /// An entry that only drops garbage. Every change must have been cut, and no more may be until the
+    /// tree has been told that the drop is durable, or the drop has been abandoned.
+    pub fn cut_drop(&mut self, max_blocks: u64) -> (Cut, Garbage) {
+        let garbage = self.tree.choose_garbage(max_blocks);
+        (self.volume.cut(garbage.drops()), garbage)
     }
 }
 

@@ -6,29 +6,31 @@
 //! The first failure is final. Every operation after it fails with `EIO`, so no sync can be
 //! repeated into a success.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{FusedFuture, join, join_all};
+use futures::future::{FusedFuture, join};
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tidewell_client::{Position, Tenant};
-use tidewell_types::{ErrorCode, Generation, Lsn, TenantName};
-use tokio::sync::{Notify, SetOnce, oneshot};
-use tokio::time::{Instant, sleep};
+use tidewell_types::{Generation, Lsn, TenantName};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
+use tokio::time::Instant;
 use tokio_util::sync::DropGuard;
 
 use crate::error::{Error, errno};
 use crate::files::{Blocked, Files, Reading};
 use crate::lane::Lane;
-use crate::layout::{Ino, Label};
-use crate::volume::Fetch;
+use crate::layout::{Ino, Label, Primary};
+use crate::lease::Expiry;
+use crate::scratch::LocalFile;
 
-/// How often a primary looks for a successor, and a refused request is repeated.
+/// How often a primary renews its lease, and a refused request is repeated.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A tenant's data directory, opened as [its primary](FileSystem::primary) or
@@ -38,6 +40,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct FileSystem {
     pub(crate) shared: Arc<Shared>,
+    /// In a mount's handle, whether that mount still exists.
+    pub(crate) is_mounted: Option<Arc<AtomicBool>>,
     pub(crate) _stop_lanes: Arc<DropGuard>,
 }
 
@@ -45,6 +49,14 @@ pub struct State {
     pub files: Files,
     /// The highest LSN that somebody wants to be durable.
     pub wanted_lsn: Lsn,
+    /// When the tenant last answered a fetch, or asked it to wait for a rate limit.
+    pub fetched_at: Instant,
+}
+
+/// What only a primary has.
+pub struct Primacy {
+    pub place: u64,
+    pub lease: watch::Receiver<Expiry>,
 }
 
 /// What the file system shares with its tasks.
@@ -53,6 +65,7 @@ pub struct Shared {
     pub patience: Duration,
     /// The generation in which the file system was opened.
     pub generation: Generation,
+    pub primacy: Option<Primacy>,
     pub read_lanes: Vec<Lane>,
     pub state: Mutex<State>,
     pub failure: SetOnce<Error>,
@@ -106,7 +119,15 @@ impl Shared {
         }
     }
 
-    async fn make_durable(&self, lsn: Lsn) -> Result<(), Errno> {
+    pub fn note_durable(&self, lsn: Lsn) {
+        let volume = &mut self.state.lock().files.volume;
+        if lsn > volume.durable_lsn() {
+            volume.note_durable(lsn);
+            self.progressed.notify_waiters();
+        }
+    }
+
+    pub async fn make_durable(&self, lsn: Lsn) -> Result<(), Errno> {
         self.want_durable(lsn);
         self.until(|files| files.volume.durable_lsn() >= lsn).await
     }
@@ -115,58 +136,6 @@ impl Shared {
     /// thread, and its requests share their system calls.
     pub fn lane(&self) -> &Lane {
         self.read_lanes.iter().min_by_key(|lane| lane.backlog()).expect("there are lanes")
-    }
-
-    async fn carry_out(&self, tenant: &Tenant, fetches: Vec<Arc<Fetch>>) {
-        join_all(fetches.iter().map(async |fetch| {
-            let answer = self.fetch(tenant, fetch).await;
-            self.state.lock().files.volume.finish(fetch, answer);
-        }))
-        .await;
-    }
-
-    async fn fetch(&self, tenant: &Tenant, fetch: &Fetch) -> Option<Vec<Bytes>> {
-        let (mut lsn, deadline) = (fetch.lsn, Instant::now() + self.patience);
-        loop {
-            let at = Position { lsn, generation: self.generation };
-            let read = tokio::select! {
-                biased;
-                read = tenant.read_until(at, &fetch.pages, deadline) => read,
-                _ = self.failure.wait() => return None,
-            };
-            let error = match read {
-                // A page that stayed in its answer would keep a whole receive buffer alive.
-                Ok(batch) => {
-                    return Some(batch.pages.iter().map(|it| it.bytes.to_vec().into()).collect());
-                }
-                Err(failed) => failed.error,
-            };
-            let newest_lsn = self.state.lock().files.newest_lsn();
-            match error.code {
-                // The server may have flushed unasked. The pages are the same at a later LSN, unless
-                // a write has raced the read.
-                ErrorCode::BelowHorizon if newest_lsn > lsn => {
-                    self.make_durable(newest_lsn).await.ok()?;
-                    lsn = newest_lsn;
-                }
-                ErrorCode::Unauthorized if Instant::now() + POLL_INTERVAL < deadline => {
-                    sleep(POLL_INTERVAL).await;
-                }
-                // The other pages can still be read.
-                ErrorCode::Corrupt => {
-                    tracing::error!("a read of {} has failed: {error}", self.tenant);
-                    return None;
-                }
-                code if code.is_retryable() || code == ErrorCode::Unauthorized => {
-                    self.fail(Error::GaveUp(self.tenant.clone(), self.patience, error));
-                    return None;
-                }
-                _ => {
-                    self.fail(error.into());
-                    return None;
-                }
-            }
-        }
     }
 }
 
@@ -192,14 +161,41 @@ impl FileSystem {
         }
     }
 
+    /// Until when a primary may answer, which is put off with each renewal. The past needs no lease.
+    pub fn lease(&self) -> Option<watch::Receiver<Expiry>> {
+        self.shared.primacy.as_ref().map(|primacy| primacy.lease.clone())
+    }
+
+    /// [Saves](FileSystem::save), and lets the next primary start without waiting out the lease. Call
+    /// it only once nothing will answer from this file system again.
+    pub async fn release(&self) -> Result<Lsn, Error> {
+        if let Some(&Primacy { place, .. }) = self.shared.primacy.as_ref() {
+            let released = Primary { place, name: Primary::RELEASED };
+            self.shared.state.lock().files.tree.set_primary(released);
+        }
+        self.save().await
+    }
+
     /// Waits until the file system has failed for good. PostgreSQL must then be stopped, since it
     /// could go on answering from its own and the kernel's caches.
     pub async fn failure(&self) -> Error {
         self.shared.failure.wait().await.clone()
     }
 
+    /// [`Shared::with`], unless this is the handle of a mount that has ended. That is checked under the
+    /// lock, so nothing that one mount has begun can change the files of the next.
+    pub(crate) fn with<T, E: From<Errno>>(
+        &self,
+        operation: impl FnOnce(&mut Files) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.shared.with(|files| match &self.is_mounted {
+            Some(is_mounted) if !is_mounted.load(SeqCst) => Err(Errno::NOTCONN.into()),
+            _ => operation(files),
+        })
+    }
+
     pub(crate) async fn sync(&self, ino: Ino) -> Result<(), Errno> {
-        self.shared.make_durable(self.shared.with(|files| files.lsn_to_sync(ino))?).await
+        self.shared.make_durable(self.with(|files| files.lsn_to_sync(ino))?).await
     }
 
     /// Runs an operation on a stored file under the lock, or else returns the local file.
@@ -207,8 +203,8 @@ impl FileSystem {
         &self,
         ino: Ino,
         operation: impl FnOnce(&mut Files) -> Result<T, E>,
-    ) -> Result<Result<T, Arc<File>>, E> {
-        self.shared.with(|files| match &files.tree.node(ino)?.local {
+    ) -> Result<Result<T, Arc<LocalFile>>, E> {
+        self.with(|files| match &files.tree.node(ino)?.local {
             Some(file) => Ok(Err(file.clone())),
             None => operation(files).map(Ok),
         })
@@ -223,14 +219,24 @@ impl FileSystem {
         length: u32,
         reply: impl FnOnce(Result<Vec<Bytes>, Errno>) + Send + 'static,
     ) {
-        let read_local = |file: Arc<File>| {
-            let left = file.metadata()?.len().saturating_sub(at);
-            let mut bytes = vec![0; left.min(length.into()) as usize];
-            file.read_exact_at(&mut bytes, at).map(|()| vec![bytes.into()])
+        let read = |files: &mut Files| {
+            Ok((files.read(ino, at, length.into())?, files.wal_in_recovery(ino)))
         };
-        match self.if_stored(ino, |files| files.read(ino, at, length.into())) {
-            Ok(Ok(reading)) => self.finish_reading(reading, reply),
-            Ok(Err(file)) => reply(read_local(file).map_err(errno)),
+        match self.if_stored(ino, read) {
+            Ok(Ok((reading, None))) => self.finish_reading(reading, reply),
+            // Recovery takes WAL that it cannot read for the end, and would write a checkpoint there.
+            Ok(Ok((reading, Some(segment)))) => {
+                let shared = self.shared.clone();
+                self.finish_reading(reading, move |read| {
+                    if read.is_err() {
+                        shared.fail(Error::DamagedWal(shared.tenant.clone(), segment));
+                    }
+                    reply(read);
+                });
+            }
+            Ok(Err(file)) => {
+                reply(file.read(at, length.into()).map(|bytes| vec![bytes.into()]).map_err(errno));
+            }
             Err(errno) => reply(Err(errno)),
         }
     }
@@ -260,7 +266,7 @@ impl FileSystem {
 
     pub(crate) fn try_write(&self, ino: Ino, at: u64, data: &[u8]) -> Result<(), Blocked> {
         let stored = self.if_stored(ino, |files| files.write(ino, at, data))?;
-        stored.or_else(|file| Ok(file.write_all_at(data, at)?))
+        stored.or_else(|file| Ok(file.write(at, data)?))
     }
 
     pub(crate) async fn write(&self, ino: Ino, at: u64, data: &[u8]) -> Result<(), Errno> {
@@ -273,7 +279,7 @@ impl FileSystem {
     pub(crate) async fn resize(&self, ino: Ino, size: u64) -> Result<(), Errno> {
         loop {
             match self.if_stored(ino, |files| files.resize(ino, size)) {
-                Ok(stored) => return stored.or_else(|file| file.set_len(size).map_err(errno)),
+                Ok(stored) => return stored.or_else(|file| file.resize(size).map_err(errno)),
                 Err(blocked) => self.unblock(blocked).await?,
             }
         }
@@ -281,9 +287,10 @@ impl FileSystem {
 
     /// Makes the file at least this long.
     pub(crate) fn grow(&self, ino: Ino, size: u64) -> Result<(), Errno> {
-        self.if_stored(ino, |files| files.grow(ino, size))?.or_else(|file| {
-            file.metadata().and_then(|it| file.set_len(size.max(it.len()))).map_err(errno)
-        })
+        if let Err(file) = self.if_stored(ino, |files| files.grow(ino, size))? {
+            file.grow(size);
+        }
+        Ok(())
     }
 
     /// Waits until a change is worth trying again. Whoever is blocked must call this.

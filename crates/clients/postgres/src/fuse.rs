@@ -3,6 +3,9 @@
 //! The kernel's write-back cache stays off, because it would reorder and tear the writes. Nothing
 //! changes behind the kernel's back, so it may keep names, attributes and pages for as long as it
 //! likes. Links of both kinds are refused: a tablespace outside the tenant would be in no cut.
+//!
+//! The kernel answers `sync` and `syncfs` by itself. PostgreSQL does not rely on them, but other
+//! programs may, so their changes to its configuration and the like are durable before they return.
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -25,7 +28,8 @@ use futures::FutureExt;
 use rustix::io::Errno;
 
 use crate::busy_poll::BusyPoll;
-use crate::layout::{BLOCK_BYTES, Ino, Record};
+use crate::layout::{BLOCK_BYTES, Ino, ROOT, Record};
+use crate::role::Role;
 use crate::tree::{Node, Tree};
 use crate::{Error, FileSystem};
 
@@ -78,7 +82,7 @@ impl FileSystem {
     /// Mounts the file system, which must have no other mount. What the processes on an earlier one
     /// left half written is discarded.
     pub fn mount(&self, directory: &Path, owner: Owner) -> Result<Mount, Error> {
-        self.shared.state.lock().files.tree.forget_all();
+        self.shared.state.lock().files.begin_mount();
         let mut config = Config::default();
         // One thread would queue the misses, and each further one slows a stream of writes.
         config.n_threads = Some(2);
@@ -93,9 +97,8 @@ impl FileSystem {
         }
         let (is_mounted, busy_poll) = (Arc::new(AtomicBool::new(true)), Arc::<BusyPoll>::default());
         let adapter = Adapter {
-            files: self.clone(),
+            files: FileSystem { is_mounted: Some(is_mounted.clone()), ..self.clone() },
             owner,
-            is_mounted: is_mounted.clone(),
             busy_poll: busy_poll.clone(),
         };
         let session = Session::new(adapter, directory, &config).and_then(|session| {
@@ -111,7 +114,6 @@ impl FileSystem {
 struct Adapter {
     files: FileSystem,
     owner: Owner,
-    is_mounted: Arc<AtomicBool>,
     busy_poll: Arc<BusyPoll>,
 }
 
@@ -130,13 +132,35 @@ fn acknowledge(reply: ReplyEmpty, outcome: Result<(), Errno>) {
     }
 }
 
+fn is_postgres(request: &Request) -> bool {
+    std::fs::read(format!("/proc/{}/comm", request.pid())).is_ok_and(|name| name == b"postgres\n")
+}
+
 impl Adapter {
-    fn files(&self) -> Result<&FileSystem, Errno> {
-        if self.is_mounted.load(Ordering::SeqCst) { Ok(&self.files) } else { Err(Errno::NOTCONN) }
+    fn tree<T>(&self, operation: impl FnOnce(&mut Tree) -> Result<T, Errno>) -> Result<T, Errno> {
+        self.files.with(|files| operation(&mut files.tree))
     }
 
-    fn tree<T>(&self, operation: impl FnOnce(&mut Tree) -> Result<T, Errno>) -> Result<T, Errno> {
-        self.files()?.shared.with(|files| operation(&mut files.tree))
+    /// Whether a request's change to this file or directory must be durable before it is answered.
+    fn is_synchronous(&self, request: &Request, ino: Ino) -> bool {
+        let role = self.tree(|tree| Ok(tree.node(ino)?.role));
+        matches!(role, Ok(Role::Root | Role::Durable)) && !is_postgres(request)
+    }
+
+    /// Passes on the outcome of a change, once that is durable if it `is_synchronous`.
+    fn settle<T: Send + 'static>(
+        &self,
+        is_synchronous: bool,
+        outcome: Result<T, Errno>,
+        reply: impl FnOnce(Result<T, Errno>) + Send + 'static,
+    ) {
+        match outcome {
+            Ok(changed) if is_synchronous => {
+                let files = self.files.clone();
+                self.answer(async move { reply(files.sync(ROOT).await.map(|()| changed)) });
+            }
+            outcome => reply(outcome),
+        }
     }
 
     /// Answers on this thread if that takes no waiting, and otherwise on a lane.
@@ -170,12 +194,12 @@ impl Adapter {
         }
     }
 
-    fn describe(&self, node: &Node) -> Result<FileAttr, Errno> {
-        Ok(self.attributes(&node.record, node.size()?, node.is_linked()))
+    fn describe(&self, node: &Node) -> FileAttr {
+        self.attributes(&node.record, node.size(), node.is_linked())
     }
 
     fn send_attributes(&self, ino: Ino, reply: ReplyAttr) {
-        match self.tree(|tree| self.describe(tree.node(ino)?)) {
+        match self.tree(|tree| Ok(self.describe(tree.node(ino)?))) {
             Ok(attributes) => reply.attr(&TTL, &attributes),
             Err(errno) => reply.error(code(errno)),
         }
@@ -184,18 +208,20 @@ impl Adapter {
     fn make(&self, at: INodeNo, name: &OsStr, is_dir: bool, mode: Mode) -> Result<FileAttr, Errno> {
         self.tree(|tree| {
             let ino = tree.create(at.0, name.as_bytes(), is_dir, mode.bits())?;
-            self.describe(tree.hold(ino)?)
+            Ok(self.describe(tree.hold(ino)?))
         })
     }
 
     fn sync(&self, INodeNo(ino): INodeNo, reply: ReplyEmpty) {
-        let files = self.files().cloned();
-        self.answer(async move { acknowledge(reply, async { files?.sync(ino).await }.await) });
+        let files = self.files.clone();
+        self.answer(async move { acknowledge(reply, files.sync(ino).await) });
     }
 }
 
 impl fuser::Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // With this, the parts of a direct write could come in any order, and no fragment be completed.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         // `FUSE_HAS_SYNCFS` stays off, since it would make every `sync` on the machine wait for the bucket.
         // These only add speed, so a kernel may refuse them.
         _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
@@ -209,7 +235,7 @@ impl fuser::Filesystem for Adapter {
         let found = self.tree(|tree| match tree.find(parent.0, name.as_bytes()) {
             // Inode 0 lets the kernel remember that the name is absent, as most forks are.
             Err(Errno::NOENT) => Ok(self.attributes(&Record::default(), 0, false)),
-            found => self.describe(tree.hold(found?)?),
+            found => Ok(self.describe(tree.hold(found?)?)),
         });
         match found {
             Ok(attributes) => reply.entry(&TTL, &attributes, Generation(0)),
@@ -231,21 +257,23 @@ impl fuser::Filesystem for Adapter {
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         INodeNo(ino): INodeNo,
         changes: SetAttr,
         _: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
-        let this = self.clone();
+        let (this, is_synchronous) = (self.clone(), self.is_synchronous(request, ino));
         self.answer(async move {
             let change = async {
                 if let Some(size) = changes.size {
-                    this.files()?.resize(ino, size).await?;
+                    this.files.resize(ino, size).await?;
                 }
-                let Some(mode) = changes.mode else { return Ok(()) };
-                this.tree(|tree| tree.edit(ino).map(|record| record.mode = mode.bits()))
+                if let Some(mode) = changes.mode {
+                    this.tree(|tree| tree.edit(ino).map(|record| record.mode = mode.bits()))?;
+                }
+                if is_synchronous { this.files.sync(ROOT).await } else { Ok(()) }
             };
             match change.await {
                 Ok(()) => this.send_attributes(ino, reply),
@@ -256,7 +284,7 @@ impl fuser::Filesystem for Adapter {
 
     fn mkdir(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -265,15 +293,16 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        match self.make(parent, name, true, mode) {
+        let made = self.make(parent, name, true, mode);
+        self.settle(self.is_synchronous(request, parent.0), made, |made| match made {
             Ok(attributes) => reply.entry(&TTL, &attributes, Generation(0)),
             Err(errno) => reply.error(code(errno)),
-        }
+        });
     }
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -285,14 +314,16 @@ impl fuser::Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let flags = FopenFlags::FOPEN_KEEP_CACHE;
-        match self.make(parent, name, false, mode) {
+        let made = self.make(parent, name, false, mode);
+        self.settle(self.is_synchronous(request, parent.0), made, move |made| match made {
             Ok(made) => reply.created(&TTL, &made, Generation(0), FileHandle(0), flags),
             Err(errno) => reply.error(code(errno)),
-        }
+        });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        acknowledge(reply, self.tree(|tree| tree.remove(parent.0, name.as_bytes())));
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let removed = self.tree(|tree| tree.remove(parent.0, name.as_bytes()));
+        self.settle(self.is_synchronous(request, parent.0), removed, |it| acknowledge(reply, it));
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -301,7 +332,7 @@ impl fuser::Filesystem for Adapter {
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -312,7 +343,9 @@ impl fuser::Filesystem for Adapter {
     ) {
         let (from, to) = ((parent.0, name.as_bytes()), (new_parent.0, new_name.as_bytes()));
         let rename = |tree: &mut Tree| tree.rename(from, to);
-        acknowledge(reply, if flags.is_empty() { self.tree(rename) } else { Err(Errno::INVAL) });
+        let renamed = if flags.is_empty() { self.tree(rename) } else { Err(Errno::INVAL) };
+        let is_synchronous = [from.0, to.0].iter().any(|&ino| self.is_synchronous(request, ino));
+        self.settle(is_synchronous, renamed, |it| acknowledge(reply, it));
     }
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -335,11 +368,7 @@ impl fuser::Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let files = match self.files() {
-            Ok(files) => files,
-            Err(errno) => return reply.error(code(errno)),
-        };
-        files.read_then(ino, offset, length, |read| match read {
+        self.files.read_then(ino, offset, length, |read| match read {
             Ok(pieces) => {
                 reply.data_vectored(&Vec::from_iter(pieces.iter().map(|it| IoSlice::new(it))));
             }
@@ -349,7 +378,7 @@ impl fuser::Filesystem for Adapter {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         INodeNo(ino): INodeNo,
         _: FileHandle,
         offset: u64,
@@ -359,16 +388,20 @@ impl fuser::Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let attempt = || self.files()?.try_write(ino, offset, data);
-        let Err(blocked) = attempt() else {
+        let attempt = self.files.try_write(ino, offset, data);
+        let is_synchronous = self.is_synchronous(request, ino);
+        if attempt.is_ok() && !is_synchronous {
             reply.written(data.len() as u32);
             return self.busy_poll.await_request();
-        };
+        }
         let (files, data) = (self.files.clone(), data.to_vec());
         self.answer(async move {
             let again = async {
-                files.unblock(blocked).await?;
-                files.write(ino, offset, &data).await
+                if let Err(blocked) = attempt {
+                    files.unblock(blocked).await?;
+                    files.write(ino, offset, &data).await?;
+                }
+                if is_synchronous { files.sync(ROOT).await } else { Ok(()) }
             };
             match again.await {
                 Ok(()) => reply.written(data.len() as u32),
@@ -379,7 +412,7 @@ impl fuser::Filesystem for Adapter {
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -387,8 +420,9 @@ impl fuser::Filesystem for Adapter {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        let grow = || self.files()?.grow(ino.0, offset.saturating_add(length));
-        acknowledge(reply, if mode.is_empty() { grow() } else { Err(Errno::OPNOTSUPP) });
+        let grow = || self.files.grow(ino.0, offset.saturating_add(length));
+        let grown = if mode.is_empty() { grow() } else { Err(Errno::OPNOTSUPP) };
+        self.settle(self.is_synchronous(request, ino.0), grown, |it| acknowledge(reply, it));
     }
 
     fn fsync(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -131,9 +131,28 @@ impl Header {
     }
 }
 
-/// The change by which a primary puts its random name in the header.
-pub fn name_primary(name: u128) -> MetadataChange {
-    patch(HEADER_PAGE, PRIMARY_OFFSET, name.to_le_bytes().to_vec())
+/// The header's record of the last primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Primary {
+    /// The [tenant](crate::lease::place_of) in which it ran.
+    pub place: u64,
+    /// A random number, which sets its fence apart from any other.
+    pub name: u64,
+}
+
+impl Primary {
+    /// The name of a primary that has stopped answering.
+    pub const RELEASED: u64 = 0;
+
+    pub fn decode(header_page: &[u8]) -> Result<Primary, Malformed> {
+        let mut fields = Cursor::new(header_page);
+        fields.take(PRIMARY_OFFSET)?;
+        Ok(Primary { place: fields.u64()?, name: fields.u64()? })
+    }
+
+    pub fn change(self) -> MetadataChange {
+        patch(HEADER_PAGE, PRIMARY_OFFSET, [self.place, self.name].map(u64::to_le_bytes).concat())
+    }
 }
 
 /// One inode in the table. A directory's entries are the records that name it as their parent.

@@ -10,8 +10,10 @@
 //! | `volume` | Pages: pending writes, cuts, fetches and the cache |
 //! | `tree` | Names, the inode table and garbage |
 //! | `files` | Reads, writes and syncs, from the volume and the tree |
+//! | `scratch` | The contents of the files that stay on this machine |
 //! | `filesystem` | The lock and the waits around `files` |
-//! | `open`, `commit` | Fencing, loading, and the tasks that write to the tenant |
+//! | `open`, `takeover`, `lease` | Loading, fencing, and when a primary may answer |
+//! | `fetch`, `commit` | The tasks that read from the tenant and write to it |
 //! | `fuse` | The kernel's requests |
 //! | `copy` | Imports, exports and access by path, without a mount |
 //!
@@ -21,15 +23,19 @@ mod busy_poll;
 mod commit;
 mod copy;
 mod error;
+mod fetch;
 mod files;
 mod filesystem;
 mod fuse;
 mod lane;
 mod layout;
+mod lease;
 mod open;
 mod overlay;
 mod read_ahead;
 mod role;
+mod scratch;
+mod takeover;
 mod tree;
 mod volume;
 
@@ -38,6 +44,7 @@ pub use error::Error;
 pub use filesystem::FileSystem;
 pub use fuse::{Mount, Owner, check_fuse};
 pub use layout::Label;
+pub use lease::{Expiry, LEASE};
 pub use open::{Options, durable_position, read_label};
 
 /// What the fuzzer needs.

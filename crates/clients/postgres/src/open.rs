@@ -6,20 +6,21 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_client::{ClientOptions, LogWriter, Position, Tenant, WriterOptions};
+use tidewell_client::{ClientOptions, Position, Tenant};
 use tidewell_protocol::http::Point;
 use tidewell_protocol::wire::MAX_READ_PAGES;
-use tidewell_types::{Entry, ErrorCode, Lsn, PAGE_BYTES, TenantName};
-use tokio::sync::{Notify, SetOnce};
-use tokio::time::timeout;
+use tidewell_types::{Lsn, PAGE_BYTES, TenantName};
+use tokio::sync::{Notify, SetOnce, watch};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::commit::Committer;
 use crate::files::Files;
-use crate::filesystem::{Shared, State};
+use crate::filesystem::{Primacy, Shared, State};
 use crate::lane::Lane;
-use crate::layout::{HEADER_PAGE, Header, Label, Record, name_primary};
+use crate::layout::{HEADER_PAGE, Header, Label, Primary, Record};
 use crate::overlay::Overlay;
+use crate::takeover::take_over;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{Error, FileSystem};
@@ -74,18 +75,23 @@ pub async fn durable_position(tenant: &Tenant, point: Point) -> Result<Position,
 
 /// The label of the database at a position, or `None` if the tenant has no complete one there.
 pub async fn read_label(tenant: &Tenant, at: Position) -> Result<Option<Label>, Error> {
-    Ok(read_header(tenant, at).await?.and_then(|header| header.label))
+    Ok(read_header(tenant, at).await?.and_then(|(header, _)| header.label))
 }
 
 /// Returns `None` for an empty tenant, and fails for one that holds anything else.
-async fn read_header(tenant: &Tenant, at: Position) -> Result<Option<Header>, Error> {
+pub(crate) async fn read_header(
+    tenant: &Tenant,
+    at: Position,
+) -> Result<Option<(Header, Primary)>, Error> {
     if at.lsn == Lsn(0) {
         return Ok(None);
     }
     let (name, page) = (tenant.name().clone(), tenant.read_page(at, HEADER_PAGE).await);
     let page = page.map_err(|failed| failed.error)?.bytes;
     match Header::decode(&page) {
-        Ok(Some(header)) => Ok(Some(header)),
+        Ok(Some(header)) => {
+            Ok(Some((header, Primary::decode(&page).map_err(|why| Error::Malformed(name, why))?)))
+        }
         Ok(None) if page.starts_with(b"TWSQLite") => Err(Error::Foreign(name, "a SQLite database")),
         Ok(None) => Err(Error::Foreign(name, "other data")),
         Err(why) => Err(Error::Malformed(name, why)),
@@ -95,7 +101,7 @@ async fn read_header(tenant: &Tenant, at: Position) -> Result<Option<Header>, Er
 async fn load_tree(tenant: Tenant, at: Position) -> Result<Tree, Error> {
     let malformed = |why| Error::Malformed(tenant.name().clone(), why);
     let empty = || Error::Foreign(tenant.name().clone(), "nothing");
-    let header = read_header(&tenant, at).await?.ok_or_else(empty)?;
+    let (header, _) = read_header(&tenant, at).await?.ok_or_else(empty)?;
     let read = |pages: Vec<_>| {
         let tenant = tenant.clone();
         async move { tenant.read(at, &pages).await.map(|batch| pages.into_iter().zip(batch.pages)) }
@@ -111,45 +117,27 @@ async fn load_tree(tenant: Tenant, at: Position) -> Result<Tree, Error> {
     Tree::load(header, records).map_err(malformed)
 }
 
-/// Becomes the only writer, by making an entry with a random name durable. No earlier writer can
-/// append after that entry. A busy one may win the race for the end of the WAL, so this tries again,
-/// with nothing between reading the marks and appending.
-async fn take_over(tenant: Tenant) -> Result<(LogWriter, Position), Error> {
-    let mut is_file_system = false;
-    loop {
-        let marks = tenant.marks().await?;
-        let end = Position { lsn: marks.ingested.lsn, generation: marks.generation };
-        if !is_file_system && read_header(&tenant, end).await?.is_some() {
-            is_file_system = true;
-            continue;
-        }
-        let mut name = [0; 16];
-        getrandom::fill(&mut name)
-            .map_err(|why| Error::Local(format!("no random number: {why}")))?;
-        let mut changes = if end.lsn == Lsn(0) { Header::format() } else { Vec::new() };
-        changes.push(name_primary(u128::from_le_bytes(name)));
-        let writer = tenant.open_writer_at(marks, WriterOptions::default());
-        match writer.commit(&Entry { lsn: Lsn(end.lsn.0.saturating_add(1)), changes }).await {
-            Ok(position) => return Ok((writer, position)),
-            Err(error) if error.code == ErrorCode::Conflict => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-}
-
 impl FileSystem {
     /// Fences any earlier primary, and opens the tenant's newest state. An empty tenant becomes an
     /// empty file system. One that holds anything else is refused, and left as it is.
+    ///
+    /// It returns once no earlier primary can answer any more. Whoever answers from this one must keep
+    /// to its [lease](FileSystem::lease), and should [release](FileSystem::release) that in the end.
     pub async fn primary(options: &Options) -> Result<FileSystem, Error> {
         let stop = CancellationToken::new().drop_guard();
         let lane = Lane::start(options, READ_LANES as u64, stop.token().clone())?;
-        let (writer, at) =
-            timeout(options.patience, lane.run(take_over)).await.map_err(|_| {
-                let why = tidewell_types::Error::unavailable("the takeover has not become durable");
-                Error::GaveUp(options.tenant.clone(), options.patience, why)
-            })??;
-        let opened = FileSystem::load(options, at, None, stop).await?;
-        lane.runtime.spawn(Committer::run(opened.shared.clone(), lane.tenant, writer));
+        let fence = lane.run(|tenant| take_over(tenant, options.patience)).await?;
+        let at = Position { lsn: fence.marks.durable.lsn, generation: fence.marks.generation };
+        let ((renewals, lease), sole_from) = (watch::channel(fence.expiry), fence.sole_from);
+        let primacy = Primacy { place: fence.primary.place, lease };
+        let opened = FileSystem::load(options, at, None, Some(primacy), stop).await?;
+        lane.runtime.spawn(Committer::run(opened.shared.clone(), lane.tenant, fence, renewals));
+        if Instant::now() < sole_from {
+            tracing::info!("waiting out the lease of any earlier primary of {}", options.tenant);
+            if let Ok(failure) = timeout_at(sole_from, opened.failure()).await {
+                return Err(failure);
+            }
+        }
         Ok(opened)
     }
 
@@ -157,13 +145,15 @@ impl FileSystem {
     /// and are lost when it is dropped.
     pub async fn past(options: &Options, at: Position) -> Result<FileSystem, Error> {
         let overlay = Overlay::new().map_err(Error::at("write in", &std::env::temp_dir()))?;
-        FileSystem::load(options, at, Some(overlay), CancellationToken::new().drop_guard()).await
+        FileSystem::load(options, at, Some(overlay), None, CancellationToken::new().drop_guard())
+            .await
     }
 
     async fn load(
         options: &Options,
         at: Position,
         overlay: Option<Overlay>,
+        primacy: Option<Primacy>,
         stop: DropGuard,
     ) -> Result<FileSystem, Error> {
         let start = |number| Lane::start(options, number as u64, stop.token().clone());
@@ -173,17 +163,18 @@ impl FileSystem {
         let connected = try_join_all(read_lanes[1..].iter().map(|lane| lane.run(connect)));
         let (tree, _) = tokio::try_join!(read_lanes[0].run(|it| load_tree(it, at)), connected)?;
         let cache_pages = (options.cache_bytes / PAGE_BYTES).max(MIN_CACHE_PAGES);
-        let files = Files { tree, volume: Volume::new(at.lsn, cache_pages, overlay) };
+        let files = Files::new(tree, Volume::new(at.lsn, cache_pages, overlay));
         let shared = Shared {
             tenant: options.tenant.clone(),
             patience: options.patience,
             generation: at.generation,
+            primacy,
             read_lanes,
-            state: Mutex::new(State { files, wanted_lsn: at.lsn }),
+            state: Mutex::new(State { files, wanted_lsn: at.lsn, fetched_at: Instant::now() }),
             failure: SetOnce::new(),
             work: Notify::new(),
             progressed: Notify::new(),
         };
-        Ok(FileSystem { shared: Arc::new(shared), _stop_lanes: Arc::new(stop) })
+        Ok(FileSystem { shared: Arc::new(shared), is_mounted: None, _stop_lanes: Arc::new(stop) })
     }
 }

@@ -18,7 +18,13 @@ pub struct ReadAhead {
 
 impl ReadAhead {
     /// Notes a read, and returns the blocks to fetch ahead of it, one range for each request.
-    pub fn after(&mut self, read: Range<u64>, file_blocks: u64) -> Vec<Range<u64>> {
+    /// They pass `room_blocks` by less than one request.
+    pub fn after(
+        &mut self,
+        read: Range<u64>,
+        file_blocks: u64,
+        room_blocks: u64,
+    ) -> Vec<Range<u64>> {
         if read.end - read.start < SCAN_BLOCKS {
             return Vec::new();
         }
@@ -28,8 +34,9 @@ impl ReadAhead {
         }
         self.covered.end = self.covered.end.max(read.end);
         let window = (2 * (read.end - self.covered.start)).min(MAX_WINDOW_BLOCKS);
+        let goal = file_blocks.min(read.end + window).min(self.covered.end + room_blocks);
         let mut steps = Vec::new();
-        while self.covered.end < file_blocks.min(read.end + window) {
+        while self.covered.end < goal {
             let end = file_blocks.min(self.covered.end + STEP_BLOCKS);
             steps.push(std::mem::replace(&mut self.covered.end, end)..end);
         }
@@ -47,7 +54,7 @@ mod tests {
         for _ in 0..2 {
             let mut fetched_to = 16;
             for start in (0..5000).step_by(16) {
-                for step in ahead.after(start..start + 16, 5000) {
+                for step in ahead.after(start..start + 16, 5000, 4096) {
                     assert_eq!(step.start, fetched_to);
                     fetched_to = step.end;
                 }
@@ -60,6 +67,6 @@ mod tests {
 
     #[test]
     fn a_small_read_fetches_nothing_ahead() {
-        assert_eq!(ReadAhead::default().after(7..8, 5000), []);
+        assert_eq!(ReadAhead::default().after(7..8, 5000, 4096), []);
     }
 }

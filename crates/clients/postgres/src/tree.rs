@@ -3,27 +3,26 @@
 //! An unlinked inode stays usable while the kernel refers to it. Its record stays until its pages
 //! have been dropped, so a crash leaks nothing. Local inodes have no record.
 
+mod garbage;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use rustix::io::Errno;
-use tidewell_types::{Change, Lsn, Malformed};
+use tidewell_types::{Lsn, Malformed};
 
+use self::garbage::Ledger;
+pub use self::garbage::{DROP_BATCH_BLOCKS, Garbage};
 use crate::error::errno;
 use crate::files::Fragment;
 use crate::layout::{
-    Header, INODE_LIMIT, Ino, Label, MAX_SLOTS, MetadataChange, NO_PARENT, ROOT, Record, free_slot,
-    is_valid_name, pages_of,
+    Header, INODE_LIMIT, Ino, Label, MAX_SLOTS, MetadataChange, NO_PARENT, Primary, ROOT, Record,
+    free_slot, is_valid_name,
 };
 use crate::read_ahead::ReadAhead;
 use crate::role::Role;
-
-/// A drop is costly for the server, so garbage waits until there are 256 MiB of it.
-const DROP_BATCH_BLOCKS: u64 = 32_768;
-/// Each file with garbage counts for this much more, since every mount has to read its record.
-const BLOCKS_PER_GARBAGE_FILE: u64 = 8;
+use crate::scratch::{LocalFile, Scratch};
 
 pub struct Node {
     pub record: Record,
@@ -31,7 +30,7 @@ pub struct Node {
     /// `None` if the inode is local.
     slot: Option<u64>,
     /// A local file's content.
-    pub local: Option<Arc<File>>,
+    pub local: Option<Arc<LocalFile>>,
     entries: BTreeMap<Vec<u8>, Ino>,
     /// The same inodes by number, which is a position in a listing that no change can shift.
     listing: BTreeSet<Ino>,
@@ -39,6 +38,8 @@ pub struct Node {
     references: u64,
     /// The entry that has its last write.
     pub written_lsn: Lsn,
+    /// No block from this one on has been written since its garbage was last chosen for a drop.
+    pub rewritten_blocks: u64,
     pub fragment: Option<Fragment>,
     /// Whether a fragment has been abandoned.
     pub has_lost_write: bool,
@@ -56,6 +57,7 @@ impl Node {
             listing: BTreeSet::new(),
             references: 0,
             written_lsn: Lsn(0),
+            rewritten_blocks: 0,
             fragment: None,
             has_lost_write: false,
             read_ahead: ReadAhead::default(),
@@ -67,10 +69,10 @@ impl Node {
     }
 
     /// Its length as its users see it.
-    pub fn size(&self) -> Result<u64, Errno> {
+    pub fn size(&self) -> u64 {
         match &self.local {
-            Some(file) => Ok(file.metadata().map_err(errno)?.len()),
-            None => Ok(self.record.size.max(self.fragment.as_ref().map_or(0, Fragment::end))),
+            Some(file) => file.size(),
+            None => self.record.size.max(self.fragment.as_ref().map_or(0, Fragment::end)),
         }
     }
 
@@ -88,10 +90,10 @@ pub struct Tree {
     /// The stored inodes that have changed since the last cut.
     changed: BTreeSet<Ino>,
     is_header_changed: bool,
-    /// The weight of each inode's garbage as of the last cut, and their sum.
-    garbage: BTreeMap<Ino, u64>,
-    garbage_blocks: u64,
-    pub(crate) drop_batch_blocks: u64,
+    /// What the next cut must store as the header's primary.
+    new_primary: Option<Primary>,
+    pub(crate) garbage: Ledger,
+    scratch: Scratch,
 }
 
 impl Tree {
@@ -103,9 +105,9 @@ impl Tree {
             free_slots: BTreeSet::new(),
             changed: BTreeSet::new(),
             is_header_changed: false,
-            garbage: BTreeMap::new(),
-            garbage_blocks: 0,
-            drop_batch_blocks: DROP_BATCH_BLOCKS,
+            new_primary: None,
+            garbage: Ledger::new(),
+            scratch: Scratch::default(),
             header,
         };
         // The free slots at the end of the table are simply counted anew.
@@ -141,7 +143,9 @@ impl Tree {
         }
         unlinked.into_iter().for_each(|ino| tree.forget(ino, 0));
         Vec::from_iter(tree.nodes.keys().copied()).into_iter().for_each(|ino| tree.weigh(ino));
-        tree.changed.clear();
+        // No drop would ever free the slot of an unlinked inode that has no pages.
+        let is_spent = |node: &Node| node.is_dead() && node.record.stored_blocks == 0;
+        tree.changed.retain(|ino| is_spent(&tree.nodes[ino]));
         Ok(tree)
     }
 
@@ -151,6 +155,10 @@ impl Tree {
 
     pub(crate) fn set_label(&mut self, label: Label) {
         (self.header.label, self.is_header_changed) = (Some(label), true);
+    }
+
+    pub(crate) fn set_primary(&mut self, primary: Primary) {
+        self.new_primary = Some(primary);
     }
 
     pub(crate) fn node(&self, ino: Ino) -> Result<&Node, Errno> {
@@ -226,7 +234,7 @@ impl Tree {
             return Err(Errno::EXIST);
         }
         let is_local_file = role == Role::Local && !is_directory;
-        let local = is_local_file.then(tempfile::tempfile).transpose().map_err(errno)?;
+        let local = is_local_file.then(|| self.scratch.create()).transpose().map_err(errno)?;
         let (ino, slot) = if role == Role::Local {
             self.next_local_ino += 1;
             (self.next_local_ino, None)
@@ -314,32 +322,19 @@ impl Tree {
     }
 
     pub(crate) fn has_changes(&self) -> bool {
-        self.is_header_changed || !self.changed.is_empty()
+        self.is_header_changed || self.new_primary.is_some() || !self.changed.is_empty()
     }
 
-    /// The changes since the last cut, with the drops of all garbage if there is enough of it.
+    /// The changes since the last cut.
     pub(crate) fn cut(&mut self) -> Vec<MetadataChange> {
-        let mut changes = Vec::new();
-        let mut changed = std::mem::take(&mut self.changed);
-        changed.iter().for_each(|&ino| self.weigh(ino));
-        if self.garbage_blocks >= self.drop_batch_blocks {
-            self.garbage_blocks = 0;
-            for ino in std::mem::take(&mut self.garbage).into_keys() {
-                let record = &mut self.nodes.get_mut(&ino).expect("garbage has a node").record;
-                for pages in pages_of(ino, record.valid_blocks..record.stored_blocks) {
-                    changes.push((*pages.start(), Change::Drop { last_page: *pages.end() }));
-                }
-                record.stored_blocks = record.valid_blocks;
-                changed.insert(ino);
-            }
-        }
-        for ino in changed {
+        let mut changes = Vec::from_iter(self.new_primary.take().map(Primary::change));
+        for ino in std::mem::take(&mut self.changed) {
+            self.weigh(ino);
             let node = &self.nodes[&ino];
             let slot = node.slot.expect("only stored inodes count as changed");
             if node.is_dead() && node.record.stored_blocks == 0 {
                 changes.push(free_slot(slot));
                 self.free_slots.insert(slot);
-                self.garbage_blocks -= self.garbage.remove(&ino).unwrap_or(0);
                 self.nodes.remove(&ino);
             } else {
                 changes.push(node.record.change(slot));
@@ -347,15 +342,5 @@ impl Tree {
         }
         changes.extend(std::mem::take(&mut self.is_header_changed).then(|| self.header.change()));
         changes
-    }
-
-    fn weigh(&mut self, ino: Ino) {
-        let node = &self.nodes[&ino];
-        let blocks = node.record.stored_blocks - node.record.valid_blocks;
-        self.garbage_blocks -= self.garbage.remove(&ino).unwrap_or(0);
-        if blocks > 0 || node.is_dead() {
-            self.garbage.insert(ino, blocks + BLOCKS_PER_GARBAGE_FILE);
-            self.garbage_blocks += blocks + BLOCKS_PER_GARBAGE_FILE;
-        }
     }
 }

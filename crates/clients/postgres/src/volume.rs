@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -28,6 +29,8 @@ const FULL_ENTRY_PAGES: usize = 512;
 const MAX_ENTRY_PAGES: usize = 4 * FULL_ENTRY_PAGES;
 /// Writes wait while 256 MiB are not durable.
 const MAX_PINNED_PAGES: usize = 32_768;
+/// No fetch is made ahead while 32 MiB are in flight. That is 1.6 GB/s from a bucket that takes 20 ms.
+const MAX_FETCHING_PAGES: usize = 4096;
 /// From this size on, an image is better than patches: it is compressed, and ends the page's chain.
 const MAX_PATCH_BYTES: usize = PAGE_BYTES * 3 / 4;
 
@@ -40,8 +43,10 @@ pub fn zeros() -> Bytes {
 pub struct Fetch {
     pub lsn: Lsn,
     pub pages: Vec<PageNo>,
-    /// `None` if the read has failed.
-    answer: SetOnce<Option<Vec<Bytes>>>,
+    /// Whether a read needs one of its pages. It changes only under the volume's lock.
+    is_awaited: AtomicBool,
+    /// `None` for each page that could not be read.
+    answer: SetOnce<Vec<Option<Bytes>>>,
 }
 
 /// A page as it was when somebody asked for it.
@@ -52,13 +57,11 @@ pub enum Promise {
 }
 
 impl Promise {
-    /// Returns `None` if the fetch has failed.
+    /// Returns `None` if the page could not be read.
     pub async fn page(self) -> Option<Bytes> {
         match self {
             Promise::Ready(page) => Some(page),
-            Promise::Fetching(fetch, index) => {
-                fetch.answer.wait().await.as_ref().map(|pages| pages[index].clone())
-            }
+            Promise::Fetching(fetch, index) => fetch.answer.wait().await[index].clone(),
         }
     }
 }
@@ -71,7 +74,22 @@ pub struct Cut {
     metadata: Vec<MetadataChange>,
 }
 
+/// What the tenant has for a page that is being written.
+pub enum Stored {
+    /// The page's content so far.
+    Content,
+    /// It has never been stored, or has been dropped. What is in memory for it is out of date.
+    Zeros,
+    /// It may or may not have been dropped.
+    Garbage,
+}
+
 impl Cut {
+    /// An entry for the same LSN that changes nothing.
+    pub fn without_changes(&self) -> Cut {
+        Cut { lsn: self.lsn, edits: Vec::new(), metadata: Vec::new() }
+    }
+
     pub fn entry(&self) -> Entry<&[u8]> {
         let mut changes = Vec::new();
         for (page, old, new) in &self.edits {
@@ -160,11 +178,17 @@ impl Volume {
         Ok(written.or_else(|| self.cache.get(&page).cloned()))
     }
 
+    /// How many more pages may be fetched ahead of the reads that will need them.
+    pub fn room_to_read_ahead(&self) -> u64 {
+        MAX_FETCHING_PAGES.saturating_sub(self.fetching.len()) as u64
+    }
+
     /// Promises these pages. The caller must carry out the fetch, if there is one, and
-    /// [finish](Volume::finish) it.
+    /// [finish](Volume::finish) it. It may await the promises only if it says that it `will_wait`.
     pub fn request(
         &mut self,
         pages: impl Iterator<Item = PageNo>,
+        will_wait: bool,
     ) -> io::Result<(Vec<Promise>, Option<Arc<Fetch>>)> {
         let (mut known, mut missing) = (Vec::new(), Vec::new());
         for page in pages {
@@ -175,7 +199,8 @@ impl Volume {
             known.push((page, bytes));
         }
         let fetch = (!missing.is_empty()).then(|| {
-            Arc::new(Fetch { lsn: self.durable_lsn, pages: missing, answer: SetOnce::new() })
+            let (lsn, is_awaited) = (self.durable_lsn, AtomicBool::new(false));
+            Arc::new(Fetch { lsn, pages: missing, is_awaited, answer: SetOnce::new() })
         });
         if let Some(fetch) = &fetch {
             let pages = fetch.pages.iter().enumerate();
@@ -185,6 +210,7 @@ impl Volume {
             Some(bytes) => Promise::Ready(bytes),
             None => {
                 let (fetch, index) = &self.fetching[&page];
+                fetch.is_awaited.fetch_or(will_wait, Relaxed);
                 Promise::Fetching(fetch.clone(), *index)
             }
         });
@@ -192,26 +218,42 @@ impl Volume {
     }
 
     /// Hands out the answer to a fetch, and caches those of its pages that nobody has written since.
-    pub fn finish(&mut self, fetch: &Arc<Fetch>, answer: Option<Vec<Bytes>>) {
-        for (index, page) in fetch.pages.iter().enumerate() {
-            if self.fetching.get(page).is_some_and(|(owner, _)| Arc::ptr_eq(owner, fetch)) {
-                self.fetching.remove(page);
-                if let Some(pages) = &answer {
-                    self.cache.insert(*page, pages[index].clone());
-                }
+    pub fn finish(&mut self, fetch: &Arc<Fetch>, answer: Vec<Option<Bytes>>) {
+        for (&page, bytes) in fetch.pages.iter().zip(&answer) {
+            if self.disown(fetch, page)
+                && let Some(bytes) = bytes
+            {
+                self.cache.insert(page, bytes.clone());
             }
         }
         _ = fetch.answer.set(answer);
     }
 
-    /// Writes a page. One that `was_empty` has never been stored, or has been dropped by an entry
-    /// that need not be durable yet. Whatever is pinned or cached for it is then out of date.
-    pub fn put(&mut self, page: PageNo, bytes: Bytes, was_empty: bool) -> io::Result<()> {
+    /// Leaves a fetch's pages to later requests, if no read needs them yet. Tells whether it has.
+    pub fn abandon_unless_awaited(&mut self, fetch: &Arc<Fetch>) -> bool {
+        let is_awaited = fetch.is_awaited.load(Relaxed);
+        if !is_awaited {
+            fetch.pages.iter().for_each(|&page| _ = self.disown(fetch, page));
+        }
+        !is_awaited
+    }
+
+    /// Tells whether the page was still this fetch's.
+    fn disown(&mut self, fetch: &Arc<Fetch>, page: PageNo) -> bool {
+        self.fetching.get(&page).is_some_and(|(owner, _)| Arc::ptr_eq(owner, fetch))
+            && self.fetching.remove(&page).is_some()
+    }
+
+    pub fn put(&mut self, page: PageNo, bytes: Bytes, stored: Stored) -> io::Result<()> {
         if let Some(overlay) = &mut self.overlay {
             return overlay.put(page, &bytes);
         }
         if !self.open.contains_key(&page) {
-            let old = if was_empty { Some(zeros()) } else { self.get(page)? };
+            let old = match stored {
+                Stored::Content => self.get(page)?,
+                Stored::Zeros => Some(zeros()),
+                Stored::Garbage => None,
+            };
             self.open.insert(page, old);
         }
         self.fetching.remove(&page);

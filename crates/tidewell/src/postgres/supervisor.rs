@@ -21,10 +21,10 @@ use tokio::process::{Child, Command};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::Args;
 use super::installation::{Installation, output_of};
 use super::lineage::{Lineage, NEW_TIMELINE};
 use super::settings::{REQUIRED, configuration};
+use super::{Args, watchdog};
 use crate::signals::shutdown_token;
 
 /// How often the start's progress is looked up, which needs only this process's memory.
@@ -100,11 +100,13 @@ impl<'a> Supervisor<'a> {
             let status = watch(&mut postmaster, files, &shutdown, announce).await;
             kill_orphans(&self.data);
             drop(mount);
-            let (status, lsn) = (status?, files.save().await?);
+            let status = status?;
             if status.success() {
+                let lsn = files.release().await?;
                 tracing::info!("{} has stopped at position {lsn}", self.args.tenant);
                 return Ok(());
             }
+            files.save().await?;
             // Only a postmaster that ended by itself has waited for its children.
             let may_restart = was_ready && status.code().is_some() && !shutdown.is_cancelled();
             ensure!(may_restart, "PostgreSQL has failed ({status}), and its log says why");
@@ -212,9 +214,12 @@ async fn watch(
         biased;
         failure = fail => failure,
         status = postmaster.wait() => return Ok(status?),
+        failure = watchdog::guard(pid, files) => failure,
         never = stop_when_asked => never,
     };
     _ = kill_process(pid, STOP_AT_ONCE);
+    // A watchdog that has been killed may have left it suspended.
+    _ = kill_process(pid, Signal::CONT);
     postmaster.wait().await?;
     failure
 }

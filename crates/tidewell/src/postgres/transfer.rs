@@ -41,7 +41,8 @@ pub async fn import(client: &Client, options: &Options, directory: &Path) -> Res
     ensure!(newest_label(client, name).await?.is_none(), "{name} has a database already");
     let label = label_here(&open_or_create(client, name).await?, major_version).await?;
     let files = FileSystem::primary(options).await?;
-    Ok(files.import(&source, label, show(bar("importing", "MB"))).await?)
+    files.import(&source, label, show(bar("importing", "MB"))).await?;
+    Ok(files.release().await.map(drop)?)
 }
 
 pub async fn export(files: &FileSystem, directory: &Path) -> Result<()> {

@@ -10,6 +10,7 @@ use tidewell_types::{Change, PAGE_BYTES, PageNo, Redo, SyntheticRedo};
 use super::*;
 use crate::layout::{HEADER_PAGE, Header, NO_PARENT, ROOT, Record};
 use crate::overlay::Overlay;
+use crate::tree::DROP_BATCH_BLOCKS;
 
 const BLOCK: usize = PAGE_BYTES;
 const TINY_CACHE_PAGES: usize = 8;
@@ -63,17 +64,27 @@ impl Tenant {
         bytes
     }
 
+    /// Makes the drops that are due, and stores that they have been made.
+    fn collect(&mut self, files: &mut Files) {
+        while files.tree.is_drop_due() {
+            let (drop, garbage) = files.cut_drop(DROP_BATCH_BLOCKS);
+            self.apply(drop.entry().changes);
+            files.tree.note_dropped(&garbage);
+            self.take(files);
+        }
+    }
+
     fn open(&self, lsn: Lsn, overlay: Option<Overlay>) -> Files {
         let header = Header::decode(&self.page(lsn, HEADER_PAGE)).unwrap().unwrap();
         let decode = |page| Record::decode_page(&header, page, &self.page(lsn, page)).unwrap();
         let records = header.table_pages().flat_map(decode).collect();
         let tree = Tree::load(header, records).unwrap();
-        Files { tree, volume: Volume::new(lsn, TINY_CACHE_PAGES, overlay) }
+        Files::new(tree, Volume::new(lsn, TINY_CACHE_PAGES, overlay))
     }
 
     fn answer(&self, files: &mut Files, fetch: &Arc<Fetch>) {
-        let pages = fetch.pages.iter().map(|&page| self.page(fetch.lsn, page)).collect();
-        files.volume.finish(fetch, Some(pages));
+        let pages = fetch.pages.iter().map(|&page| Some(self.page(fetch.lsn, page))).collect();
+        files.volume.finish(fetch, pages);
     }
 
     fn read_whole(&self, files: &mut Files, ino: Ino) -> Vec<u8> {
@@ -181,8 +192,9 @@ fn deleted_files_are_dropped_together_once_there_is_enough_garbage() {
         let ino = files.tree.create(ROOT, b"gone", false, 0o600).unwrap();
         files.write(ino, 0, &[1; 2 * BLOCK]).unwrap();
         files.tree.remove(ROOT, b"gone").unwrap();
-        files.tree.drop_batch_blocks = 40;
+        files.tree.garbage.batch_blocks = 40;
         tenant.take(&mut files);
+        tenant.collect(&mut files);
         assert_eq!(tenant.drops, if deleted < 4 { 0 } else { 4 });
         files = tenant.open(tenant.end(), None);
     }
@@ -191,13 +203,61 @@ fn deleted_files_are_dropped_together_once_there_is_enough_garbage() {
 #[test]
 fn a_dropped_page_that_is_still_in_memory_is_not_the_base_of_a_patch() {
     let (mut tenant, mut files, ino) = with_file("base", "16384");
-    files.tree.drop_batch_blocks = 1;
+    files.tree.garbage.batch_blocks = 1;
     files.write(ino, 0, &[1; BLOCK]).unwrap();
     files.resize(ino, 0).unwrap();
     tenant.take(&mut files);
+    tenant.collect(&mut files);
+    assert_eq!(tenant.drops, 1);
     files.write(ino, 0, &[1; BLOCK]).unwrap();
     tenant.take(&mut files);
     assert_eq!(tenant.read_whole(&mut tenant.open(tenant.end(), None), ino), [1; BLOCK]);
+}
+
+#[test]
+fn a_large_file_is_dropped_in_bounded_entries_that_hold_nothing_else() {
+    let (mut tenant, mut files, ino) = with_file("base", "16384");
+    files.tree.edit(ino).unwrap().stored_blocks = 10 * DROP_BATCH_BLOCKS + 5;
+    tenant.take(&mut files);
+    assert_eq!(tenant.drops, 0);
+    let mut sizes = Vec::new();
+    while files.tree.is_drop_due() {
+        let (drop, garbage) = files.cut_drop(DROP_BATCH_BLOCKS);
+        let pages = drop.entry().changes.into_iter().map(|(first, change)| match change {
+            Change::Drop { last_page } => last_page.0 - first.0 + 1,
+            _ => panic!("a full tenant would refuse this"),
+        });
+        sizes.push(pages.sum::<u64>());
+        files.tree.note_dropped(&garbage);
+        files.cut();
+    }
+    assert_eq!(sizes, [&[DROP_BATCH_BLOCKS; 10][..], &[5]].concat());
+}
+
+#[test]
+fn the_scans_of_all_files_together_fetch_a_bounded_amount_ahead() {
+    let (_, mut files, _) = with_file("other", "first");
+    let mut ahead = Vec::new();
+    for name in 0..100_u8 {
+        let ino = files.tree.create(ROOT, name.to_string().as_bytes(), false, 0o600).unwrap();
+        let record = files.tree.edit(ino).unwrap();
+        (record.size, record.valid_blocks, record.stored_blocks) = (1 << 30, 1 << 17, 1 << 17);
+        ahead.extend(files.read(ino, 0, 16 * BLOCK_BYTES).unwrap().fetches.split_off(1));
+    }
+    let pages = ahead.iter().map(|fetch| fetch.pages.len()).sum::<usize>();
+    assert!((2048..=4096 + 128).contains(&pages), "{pages}");
+}
+
+#[test]
+fn a_fetch_can_be_abandoned_only_until_a_read_needs_it() {
+    let (_, mut files, ino) = with_file("base", "16384");
+    let record = files.tree.edit(ino).unwrap();
+    (record.size, record.valid_blocks, record.stored_blocks) = (1 << 30, 1 << 17, 1 << 17);
+    let fetches = files.read(ino, 0, 128 * BLOCK_BYTES).unwrap().fetches;
+    assert!(files.read(ino, 130 * BLOCK_BYTES, 1).unwrap().fetches.is_empty());
+    let abandoned = fetches.iter().map(|fetch| files.volume.abandon_unless_awaited(fetch));
+    assert_eq!(Vec::from_iter(abandoned), [false, false, true]);
+    assert_eq!(files.read(ino, 260 * BLOCK_BYTES, 1).unwrap().fetches.len(), 1);
 }
 
 #[test]

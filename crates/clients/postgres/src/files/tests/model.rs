@@ -1,5 +1,5 @@
-//! The files against a model, at every LSN. Fetches are answered late and in any order, and the
-//! durable LSN lags.
+//! The files against a model, at every LSN. Fetches are answered late and in any order, the durable
+//! LSN lags, and drops are made or abandoned while the files go on changing.
 
 use std::collections::HashMap;
 
@@ -51,6 +51,8 @@ struct Run {
     fetches: Vec<Arc<Fetch>>,
     /// Reads that may be waiting for those fetches, with what they must return.
     reads: Vec<(Reading, Vec<u8>)>,
+    /// The drop whose fate is not known yet.
+    drop: Option<(Cut, Garbage)>,
 }
 
 impl Run {
@@ -68,6 +70,7 @@ impl Run {
             directories,
             fetches: Vec::new(),
             reads: Vec::new(),
+            drop: None,
         };
         run.cut();
         run.reopen(Lsn(2), None);
@@ -78,15 +81,33 @@ impl Run {
         self.finish_reads();
         self.tenant.states.truncate(lsn.0 as usize + 1);
         (self.files, self.model) = (self.tenant.open(lsn, overlay), self.history[&lsn].clone());
-        self.files.tree.drop_batch_blocks = self.random.u64(1..100);
+        self.files.tree.garbage.batch_blocks = self.random.u64(1..100);
+        self.drop = None;
     }
 
     fn cut(&mut self) {
+        if let Some((drop, garbage)) = self.drop.take() {
+            let expected = self.history[&self.tenant.end()].clone();
+            if self.random.u8(..4) == 0 {
+                self.tenant.apply(drop.without_changes().entry().changes);
+            } else {
+                self.tenant.apply(drop.entry().changes);
+                self.files.tree.note_dropped(&garbage);
+            }
+            self.check_end(expected);
+        }
         if !self.files.has_changes() {
             return;
         }
         self.tenant.take(&mut self.files);
-        let (lsn, expected) = (self.tenant.end(), after_crash(&self.model));
+        self.check_end(after_crash(&self.model));
+        if self.files.tree.is_drop_due() {
+            self.drop = Some(self.files.cut_drop(self.random.u64(1..100)));
+        }
+    }
+
+    fn check_end(&mut self, expected: Model) {
+        let lsn = self.tenant.end();
         let mut opened = self.tenant.open(lsn, None);
         let entries = self.directories.iter().flat_map(|&it| opened.tree.list(it, 0).unwrap());
         assert_eq!(entries.count(), expected.len(), "at {lsn}");
@@ -260,8 +281,9 @@ fn every_read_and_every_lsn_agree_with_a_model_and_nothing_leaks() {
         for (parent, name) in std::mem::take(&mut run.model).into_values().flat_map(|it| it.place) {
             run.files.tree.remove(parent, &name).unwrap();
         }
-        run.files.tree.drop_batch_blocks = 1;
+        run.files.tree.garbage.batch_blocks = 1;
         run.tenant.take(&mut run.files);
+        run.tenant.collect(&mut run.files);
         let (end, state) = (run.tenant.end(), run.tenant.states.last().unwrap());
         assert_eq!(state.range(page_of(0, 0)..).count(), 0);
         let header = Header::decode(&state[&HEADER_PAGE]).unwrap().unwrap();
