@@ -170,11 +170,8 @@ impl StoredLog {
 
 /// The strata that have log above `after` and up to `through`, or else over [`MOST_LAYERS`] of them.
 fn deltas_between(view: &View, after: Lsn, through: Lsn) -> Vec<Stratum> {
-    let flushed = view.unsaved.iter().rev().filter_map(|unsaved| match unsaved {
-        Unsaved::Flushed(stratum) => Some(stratum),
-        Unsaved::InMemory(_) => None,
-    });
-    (flushed.chain(view.index.map().downward_from(through)))
+    (view.unsaved.iter().rev().filter_map(Unsaved::stratum))
+        .chain(view.index.map().downward_from(through))
         .take_while(|it| it.end().min(through) > after)
         .filter(|it| it.kind() == StratumKind::Delta && it.start() < through)
         .take(MOST_LAYERS + 1)
@@ -235,4 +232,32 @@ async fn add_from_batch(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_index::testing::{TestBucket, create_tenant};
+    use tidewell_layer::{LayerId, LayerWriter, ObjectName, Tile};
+    use tidewell_resources::Meter;
+    use tidewell_store::Store;
+    use tidewell_types::{Generation, TenantSettings};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_memtable_that_is_retired_before_the_view_has_its_stratum_is_still_listed() {
+        let (bucket, name, generation) = (TestBucket::new(1), "a".parse().unwrap(), Generation(1));
+        let store = Store::new(bucket.clone(), bucket.options());
+        let tenant = create_tenant(&store, &name, generation, TenantSettings::default()).await;
+        let index = tenant.unwrap().index().clone();
+        let object = ObjectName { namespace: index.namespace().clone(), generation, counter: 0 };
+        let layer = Arc::new(LayerWriter::new(object, LayerId([0; 16])).finish().layer);
+        let tiles = vec![Tile { first_page: PageNo(0), layer }];
+        let memtable = Arc::new(Memtable::new(Lsn(0), &Meter::default()));
+        memtable.freeze(Lsn(10));
+        memtable.set_stratum(&Stratum::new(Lsn(0), Lsn(10), tiles).unwrap());
+
+        let view = View::of_saved(index).with_open(memtable).with_oldest_retired();
+        assert_eq!(StoredLog::of(&view, Lsn(0), Lsn(10)).layers.unwrap().len(), 1);
+    }
 }

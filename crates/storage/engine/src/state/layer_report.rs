@@ -66,9 +66,10 @@ pub struct LayerList {
 
 impl LayerList {
     pub(crate) fn current(reader: &Reader) -> LayerList {
-        let View { index, mut unsaved, .. } = View::clone(&reader.view.load());
-        unsaved.retain(|unsaved| matches!(unsaved, Unsaved::Flushed(_)));
-        let view = Some(View { unsaved, ..View::of_saved(index) });
+        let view = reader.view.load();
+        let flushed = view.unsaved.iter().filter_map(Unsaved::stratum);
+        let unsaved = flushed.cloned().map(Unsaved::Flushed).collect();
+        let view = Some(View { unsaved, ..View::of_saved(view.index.clone()) });
         LayerList { cache: reader.context.cache.clone(), view, leaving: Vec::new() }
     }
 

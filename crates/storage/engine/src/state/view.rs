@@ -29,8 +29,9 @@ impl Unsaved {
         }
     }
 
-    /// Its layers, if it has been flushed by now.
-    fn stratum(&self) -> Option<&Stratum> {
+    /// Its layers, if it has been flushed by now. The variant does not tell that: a memtable can be flushed,
+    /// and even retired, before a view has its stratum in its place.
+    pub fn stratum(&self) -> Option<&Stratum> {
         match self {
             Unsaved::InMemory(memtable) => memtable.stratum(),
             Unsaved::Flushed(stratum) => Some(stratum),
