@@ -2,8 +2,8 @@
 //!
 //! A reader is made from an index alone. It needs no committer and no lease.
 //!
-//! The view changes before the marks that depend on it, so a read that has seen a position finds
-//! that position in the view.
+//! The view changes before the ingested mark, so a read that has seen a position finds that position in
+//! the view. A commit changes the view and the marks in one step, so that no answer is ahead of a later one.
 
 use std::sync::Arc;
 
@@ -121,12 +121,29 @@ impl Reader {
         self.pages.note_flushed(self.view.load().flushed());
     }
 
-    /// Reports the marks of `index`, which the view must hold.
-    pub fn publish_durable(&self, index: &Index) {
-        self.pages.note_flushed(index.durable().lsn);
-        self.progress.send_modify(|progress| {
-            progress.durable = index.durable();
-            progress.horizon = index.horizon();
-        });
+    /// Shows reads the committed `index`, and reports its marks. An append that was written through
+    /// becomes readable only now.
+    pub fn publish_commit(&self, index: &Arc<Index>) {
+        loop {
+            // Reads wait for the lock of the marks, so the views are made and freed outside it.
+            let old = self.view.load_full();
+            let new = Arc::new(old.with_index(index));
+            let is_published = self.progress.send_if_modified(|progress| {
+                if !Arc::ptr_eq(&self.view.compare_and_swap(&old, new), &old) {
+                    return false;
+                }
+                let durable = index.durable();
+                (progress.durable, progress.horizon) = (durable, index.horizon());
+                if progress.ingested.lsn < durable.lsn {
+                    progress.ingested = durable;
+                    self.lsn_waiters.raise(durable.lsn);
+                }
+                self.pages.note_flushed(durable.lsn);
+                true
+            });
+            if is_published {
+                return;
+            }
+        }
     }
 }

@@ -6,13 +6,14 @@
 //! - A leader that answers has the commit's receipt before the commit is reported (rule 13).
 //! - No commit follows one that names a successor (rule 20).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_cache::Provisional;
-use tidewell_index::{CommitError, Committer, Edit};
+use tidewell_index::{CommitError, Committer, Edit, Index};
 use tidewell_protocol::control::{EncodedRoot, Outcome};
-use tidewell_types::{Error, Lsn, Mark, Retention, ServerId};
-use tokio::time::{sleep, timeout};
+use tidewell_types::{Error, Lsn, Retention, ServerId};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::attachment::Attachment;
 use crate::state::layer_report;
@@ -100,12 +101,8 @@ impl Attachment {
         if is_backlog(self) {
             *self.backlog_end.lock() = index.durable().lsn;
         }
-        self.reader.view.rcu(|view| view.with_index(&index));
-        self.writer.log.lock().size_limit.follow(&index);
-        self.ingest_if_written_through(index.durable());
         self.writer.lag.record_durable(index.durable().lsn);
-        self.reader.publish_durable(&index);
-        self.writer.log.lock().trim(index.durable().lsn);
+        self.publish(&index);
         let (context, namespace) = (self.context.clone(), self.namespace.clone());
         let ended = self.ended.clone();
         let drop_copies = move |layer: &_| match ended.is_cancelled() {
@@ -136,13 +133,16 @@ impl Attachment {
         self.writer.successor.lock().take_if(is_all).inspect(|_| self.writer.lease.begin_last())
     }
 
-    /// Lets reads in up to `durable`, if that is the end of an append that was saved first.
-    fn ingest_if_written_through(&self, durable: Mark) {
-        let mut log = self.writer.log.lock();
+    /// Brings the log and the reader up to a committed `index`, with no append in between.
+    fn publish(&self, index: &Arc<Index>) {
+        let (mut log, durable) = (self.writer.log.lock(), index.durable());
+        log.size_limit.follow(index);
         if log.written_through.take_if(|pending| pending.committing() == Some(durable)).is_some() {
             log.ingested = durable;
-            self.reader.publish_ingested(durable);
+            self.reader.watermark.tick(Instant::now(), durable.lsn);
         }
+        self.reader.publish_commit(index);
+        log.trim(durable.lsn);
     }
 
     /// Leaves new layers in the cache. They must be in the view, and no longer pinned for an upload.

@@ -92,6 +92,26 @@ async fn every_read_is_exact_while_everything_else_runs_on_other_threads() {
     assert_eq!(server.bucket.dangling(), [""; 0]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_marks_are_never_behind_what_a_read_has_been_told() {
+    const COMMITS: u64 = 100;
+    let server = Server::new(Setup::roomy());
+    let mut checked = Checked::create(&server, "a").await;
+    let tenant = checked.tenant.clone();
+    let watcher = std::thread::spawn(move || {
+        while tenant.progress().horizon < Lsn(COMMITS) {
+            let (index, marks) = (tenant.index(), tenant.progress());
+            assert!(marks.horizon >= index.horizon() && marks.durable.lsn >= index.durable().lsn);
+        }
+    });
+    for entry in log().into_iter().take(COMMITS as usize) {
+        checked.try_append_at(vec![entry], WAIT).await.unwrap();
+        checked.flush().await;
+        checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+    }
+    watcher.join().unwrap();
+}
+
 /// The pages lie in ten leaves of the page table, so every thread has some. Batches of images and of small
 /// records end in the middle of entries.
 #[tokio::test(flavor = "multi_thread", worker_threads = 6)]
