@@ -127,9 +127,7 @@ impl SpillLog {
             }
             None => match &*self.segments.lock() {
                 Segments { open: Some(open), number, .. } if *number == segment => {
-                    return Some(Bytes::copy_from_slice(
-                        open.data[within].split_last_chunk::<4>()?.0,
-                    ));
+                    return self.verified(place, Bytes::copy_from_slice(&open.data[within]));
                 }
                 _ => disk_cache.locate_for_reader(&extent, range.start).1,
             },
@@ -139,12 +137,17 @@ impl SpillLog {
             ExtentLocation::Disk(file) => disk_cache.read(file, range, priority).await.ok()?,
             ExtentLocation::Arriving(_) | ExtentLocation::Store => return None,
         };
-        let (record, checksum) = stored.split_last_chunk()?;
-        if *checksum != self.checksum(place, record) {
+        let record = self.verified(place, stored);
+        if record.is_none() {
             disk_cache.drop_damaged(key, &Malformed("a spilled record has failed its checksum"));
-            return None;
         }
-        Some(stored.slice_ref(record))
+        record
+    }
+
+    /// The record in the bytes that are `stored` at `place`, if it matches the checksum that ends them.
+    fn verified(&self, place: NonZeroU64, stored: Bytes) -> Option<Bytes> {
+        let (record, checksum) = stored.split_last_chunk()?;
+        (*checksum == self.checksum(place, record)).then(|| stored.slice_ref(record))
     }
 
     /// Gives up the segments that have no record above `lsn`. Resolves when those that have been written
@@ -229,5 +232,39 @@ impl SpillLog {
 impl Drop for SpillLog {
     fn drop(&mut self) {
         drop(self.release_through(Lsn(u64::MAX)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_index::testing::TestBucket;
+    use tidewell_store::Store;
+    use tokio::runtime::Handle;
+
+    use super::*;
+    use crate::{Config, LayerCache, LocalFiles};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_record_that_is_damaged_in_the_open_segment_is_not_returned() {
+        let (directory, bucket) = (tempfile::tempdir().unwrap(), TestBucket::new(1));
+        let config = Config {
+            files: LocalFiles::under(directory.path()).unwrap(),
+            directory: directory.path().join("layers"),
+            disk_bytes: 1 << 30,
+            most_files: usize::MAX,
+            cache_bytes: 1 << 20,
+            buffer_bytes: 1 << 20,
+            open_files: 8,
+            download_parts: 1,
+            seed: 1,
+        };
+        let store = Store::new(bucket.clone(), bucket.options());
+        let cache = LayerCache::open(&config, store, Handle::current()).unwrap();
+        let log = cache.spill_log("a".parse().unwrap(), LayerId([1; 16]));
+        let place = log.append(Lsn(1), b"page").unwrap();
+        assert_eq!(log.read(place, Priority::Background).await.unwrap(), b"page"[..]);
+
+        log.segments.lock().open.as_mut().unwrap().data[0] ^= 1;
+        assert_eq!(log.read(place, Priority::Background).await, None);
     }
 }
