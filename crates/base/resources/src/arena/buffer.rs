@@ -184,11 +184,12 @@ impl Drop for Buffer {
         if let Some(header) = self.header() {
             let slot = Slot::new(self.start().addr(), header.key);
             // SAFETY: the header keeps the arena alive until the slot is back in its slab. Another
-            // thread can put it there only once `cache` has made its last access, which is to unlock.
+            // thread can put it there only once the cache is unlocked, which is the last access.
             // Before this thread does, it takes a reference of its own.
             let arena = unsafe { &*Arc::as_ptr(&header.arena) };
-            if let Err(slot) = arena.cache(class, slot, &header.is_draining) {
-                Arc::clone(&header.arena).release(class, slot);
+            match arena.cache(class, slot, &header.is_draining) {
+                Ok(locked) => drop(locked),
+                Err(slot) => Arc::clone(&header.arena).release(class, slot),
             }
         } else {
             // SAFETY: this undoes `Buffer::loose`.

@@ -230,16 +230,22 @@ impl Shared {
     }
 
     /// Puts a freed slot in this thread's cache, unless that is full or the slot's slab should get it back.
-    fn cache(&self, class: SizeClass, slot: Slot, is_draining: &AtomicBool) -> Result<(), Slot> {
-        let (cache, mut slots) = self.lock_cache();
-        let slots = &mut slots[class.index()];
+    /// The slot may be all that keeps the arena alive, so the cache stays locked until this call has returned.
+    fn cache(
+        &self,
+        class: SizeClass,
+        slot: Slot,
+        is_draining: &AtomicBool,
+    ) -> Result<MutexGuard<'_, Vec<Vec<Slot>>>, Slot> {
+        let (cache, mut locked) = self.lock_cache();
+        let slots = &mut locked[class.index()];
         cache.count(class.bytes().wrapping_neg());
         let is_full = slots.len() >= self.classes[class.index()].cached_slots();
         if is_full || is_draining.load(Relaxed) || self.is_closed.load(Relaxed) {
             return Err(slot);
         }
         slots.push(slot);
-        Ok(())
+        Ok(locked)
     }
 
     /// Returns a freed slot to its slab, along with the older half of a full cache.
