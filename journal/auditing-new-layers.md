@@ -99,5 +99,5 @@ Every other test of the engine, and the simulation, fail if a sound job is refus
 - A stale base in memory, if what it lacks lies at or below the previous images.
 - In images from memory, a lost record in the one run that began below a repacked base.
 - In those images, a base of the log that is passed over after 120 records, since it looks like a merge's cut.
-- An image job puts its pages into the cache before they are audited. A refusal empties that cache, but a read
-  or a cut may have used a wrong page meanwhile.
+
+An image job at first put its pages into the cache [before they were audited](bugs/a-page-was-read-before-its-audit.md).

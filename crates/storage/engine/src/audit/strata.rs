@@ -194,12 +194,18 @@ impl<'a> Pass<'a> {
         let spans = spans.take_while(|(span, _)| span.start() <= pages.end());
         let spans =
             Vec::from_iter(spans.filter(|it| !(is_image && is_shared(&it.0, it.1, output))));
+        let has_later_ranges = source == Source::Tables && *pages.end() < PageNo(u64::MAX);
         let load = |at: usize| {
             let (layer, cache) = (spans[at].1, &turn.attachment.context.cache);
             match turn.table_copies.get(layer) {
                 Some(copy) => ready(Ok(Either::Left(copy))).boxed(),
                 None => turn
                     .load(layer, move || cache.table_for_scan(layer))
+                    .inspect_ok(move |table| {
+                        if has_later_ranges {
+                            turn.table_copies.offer(layer, table);
+                        }
+                    })
                     .map_ok(Either::Right)
                     .boxed(),
             }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewell_layer::{Layer, Stratum, Version};
-use tidewell_pages::{BaseKind, Cursor};
+use tidewell_pages::{Base, BaseKind, Cursor};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
 
 use super::from_memory::{FromMemory, Stopped};
@@ -22,6 +22,8 @@ use crate::write::run_writer::{Destination, RunWriter};
 
 /// Packing a page costs as much as applying this many records.
 const PAGE_WORK: usize = 64;
+/// Putting its base into the page table costs as much as this many.
+const CACHING_WORK: usize = 8;
 /// The packed base of a page of zeros is no longer than this.
 const MOST_PACKED_ZEROS_BYTES: usize = 128;
 
@@ -34,20 +36,32 @@ pub async fn write_images(
     deltas: &[Stratum],
     mut from: PageNo,
 ) -> Result<Option<PageNo>, Halt> {
-    let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let mut writer = ImageWriter { output, turn, lsn, work: 0 };
+    let mut writer =
+        ImageWriter { output, turn, lsn, work: 0, unaudited: Vec::new(), unaudited_bytes: 0 };
     // Only one job at a time can make images from the page table.
     if turn.part() == Part::WHOLE
         && let Some(memory) = FromMemory::begin(turn, claim, base, deltas).await
     {
         turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
         match memory.write(&mut writer, from).await? {
-            Stopped::Done => return Ok(None),
-            Stopped::TurnOver(next) => return Ok(Some(next)),
+            Stopped::Done => return writer.finish(None).await,
+            Stopped::TurnOver(next) => return writer.finish(Some(next)).await,
             Stopped::TailsLost(next) => from = next,
         }
     }
+    let next = write_from_layers(&mut writer, base, deltas, from).await?;
+    writer.finish(next).await
+}
+
+async fn write_from_layers(
+    writer: &mut ImageWriter<'_, '_>,
+    base: Option<&Stratum>,
+    deltas: &[Stratum],
+    from: PageNo,
+) -> Result<Option<PageNo>, Halt> {
+    let (turn, lsn) = (writer.turn, writer.lsn);
+    let redo = &*turn.attachment.context.redo;
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut changes = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
     // No layer has been begun at `page` yet, so the next turn can begin one there.
@@ -166,29 +180,30 @@ impl PageImage {
     }
 }
 
-/// Adds pages to the new stratum, and puts them in the place of their cached bases.
+/// Adds pages to the new stratum, and puts them in the place of their cached bases once they have been audited.
 pub struct ImageWriter<'a, 'b> {
     pub output: &'a mut RunWriter<'b>,
     turn: &'a Turn<'a>,
     lsn: Lsn,
     /// Since it last gave way, in records.
     work: usize,
+    /// The bases that the page table is to get. They lie in its arena, and so count as cache already.
+    unaudited: Vec<(PageNo, Base)>,
+    unaudited_bytes: u64,
 }
 
 impl ImageWriter<'_, '_> {
     pub async fn add(&mut self, page: PageNo, image: PageImage, taken: Taken) -> Result<(), Halt> {
         let context = &self.turn.attachment.context;
         // Pages may pack so well that the output alone would never end a turn.
-        self.work += PAGE_WORK + image.versions as usize;
-        if self.work >= RECORDS_PER_SLICE {
-            self.work = 0;
-            self.turn.give_way().await;
+        self.count_work(PAGE_WORK + image.versions as usize).await;
+        if self.output.is_audit_due() || self.unaudited_bytes >= self.turn.buffers.beneath_bytes {
+            self.audit_below(Some(page)).await?;
         }
-        self.output.audit_if_due(self.turn, page).await?;
         let (changed_at, is_new) = (image.changed_at, image.contents.is_some());
         let packed = image.into_packed(&*context.redo);
         if let Some(packed) = &packed {
-            self.cache(page, packed, is_new);
+            self.keep_for_cache(page, packed, is_new);
             self.output.reach(page).await;
         }
         let claim = Claim { page, taken, newest: changed_at, is_stored: packed.is_some() };
@@ -197,8 +212,36 @@ impl ImageWriter<'_, '_> {
         Ok(())
     }
 
+    /// Ends the turn before `next`, which it returns, or else at the end of its part.
+    async fn finish(mut self, next: Option<PageNo>) -> Result<Option<PageNo>, Halt> {
+        self.audit_below(next.or(self.turn.part().end)).await.map(|()| next)
+    }
+
+    /// Audits all pages so far, which lie below `next`, and then lets reads have them.
+    async fn audit_below(&mut self, next: Option<PageNo>) -> Result<(), Halt> {
+        self.output.audit_below(self.turn, next).await?;
+        let attachment @ Attachment { context, reader, .. } = self.turn.attachment;
+        self.unaudited_bytes = 0;
+        for (page, base) in std::mem::take(&mut self.unaudited) {
+            if reader.pages.put_base(page, self.lsn, BaseKind::Image, base).is_err() {
+                attachment.abandon_as_damaged();
+            }
+            context.note_cached_base();
+            self.count_work(CACHING_WORK).await;
+        }
+        Ok(())
+    }
+
+    async fn count_work(&mut self, records: usize) {
+        self.work += records;
+        if self.work >= RECORDS_PER_SLICE {
+            self.work = 0;
+            self.turn.give_way().await;
+        }
+    }
+
     /// If the disk does not get the images, every base that it lacks must pass through the table to be spilled.
-    fn cache(&self, page: PageNo, packed: &[u8], is_new: bool) {
+    fn keep_for_cache(&mut self, page: PageNo, packed: &[u8], is_new: bool) {
         let Attachment { context, reader, .. } = self.turn.attachment;
         let is_cached = || reader.pages.lacks(page, Cursor::Base, self.lsn).is_none();
         let is_wanted = match self.output.destination() == Destination::AroundDisk {
@@ -208,10 +251,8 @@ impl ImageWriter<'_, '_> {
         };
         if is_wanted {
             let base = context.page_pool.copy_base(packed);
-            if reader.pages.put_base(page, self.lsn, BaseKind::Image, base).is_err() {
-                self.turn.attachment.abandon_as_damaged();
-            }
-            context.note_cached_base();
+            self.unaudited_bytes += base.memory_bytes() as u64;
+            self.unaudited.push((page, base));
         }
     }
 }

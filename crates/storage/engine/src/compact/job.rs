@@ -266,7 +266,7 @@ async fn refuse(attachment: &Attachment, plan: &Plan, why: &Unaccounted) -> Erro
     attachment.wake.sweeper.notify_one();
     plan.inputs().last().inspect(|top| attachment.damage.note(top, attachment.context.jitter()));
     if !is_merge {
-        // The job has put its pages into the cache, and may have been misled by what was there.
+        // The job may have been misled by what the page table had.
         _ = shed_flushed(attachment).await;
     }
     Error::corrupt(format!("a compaction's output was refused, and nothing has changed: {why}"))

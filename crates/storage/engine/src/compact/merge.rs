@@ -48,7 +48,9 @@ pub async fn write_merged(
         if page > from && turn.ends_before(output, page) {
             return Err(Halt::Paused(page));
         }
-        output.audit_if_due(turn, page).await?;
+        if output.is_audit_due() {
+            output.audit_below(turn, Some(page)).await?;
+        }
         output.reach(page).await;
         turn.note_page();
         merge_page(turn, deltas, &mut beneath, page, &mut scan, output).await?;

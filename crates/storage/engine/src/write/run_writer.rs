@@ -256,9 +256,9 @@ impl<'a> RunWriter<'a> {
         }
     }
 
-    /// A job that reads strata calls this before each page, to bound the memory of its audit.
-    pub async fn audit_if_due(&mut self, turn: &Turn<'_>, next: PageNo) -> Result<(), Halt> {
-        if self.audit.is_due() { self.audit_below(turn, Some(next)).await } else { Ok(()) }
+    /// Whether a job that reads strata should audit before its next page, to bound the memory of that audit.
+    pub fn is_audit_due(&self) -> bool {
+        self.audit.is_due()
     }
 
     /// Compares the pages below `next` with the input strata. Such a job must end with `None`, for all.

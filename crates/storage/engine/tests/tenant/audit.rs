@@ -3,7 +3,7 @@
 
 use tidewell_engine::{Loss, plant};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 
 use crate::checked::{Checked, WAIT};
 use crate::compaction::depth;
@@ -215,5 +215,32 @@ fn a_loss_is_found_on_both_sides_of_a_ranges_end_and_the_next_attempt_succeeds()
         checked.compact().await;
         assert_eq!((depth(&checked), server.metric("refused_outputs_total")), (0, 4));
         checked.check_at(checked.tip()).await;
+    });
+}
+
+/// The job has so many pages that it gives way to the reader between the wrong page and its audit.
+#[test]
+fn a_page_of_refused_images_is_never_read() {
+    simulate(async {
+        let server = Server::new(Setup { may_refuse_outputs: true, ..Setup::manual() });
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..600).await;
+        checked.compact().await;
+        add_delta(&mut checked, 600).await;
+        checked.check_at(checked.tip()).await;
+        plant(Some(Loss::Record(PageNo(7), checked.tip())));
+        let keep_reading = async {
+            loop {
+                checked.try_check(PageNo(7), checked.tip()).await.unwrap();
+                // A sleep would end only once the job too is waiting.
+                advance(SECOND / 10_000).await;
+            }
+        };
+        tokio::select! {
+            compacted = checked.tenant.compact(WAIT) => assert!(compacted.is_err()),
+            () = keep_reading => {}
+        }
+        plant(None);
+        assert_eq!(server.metric("refused_outputs_total"), 1);
     });
 }
