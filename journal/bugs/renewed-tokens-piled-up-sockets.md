@@ -23,4 +23,5 @@ between two groups.
 ## What it cost
 
 The client judges the expiry by its own clock. While a server's clock is behind, the connection still has the old
-token's rights, and a session of the same process whose token claims that scope uses them unverified.
+token's rights, and a session of the same process whose token claims that scope used them unverified, which was
+[fixed later](a-forged-token-used-an-expired-ones-rights.md).

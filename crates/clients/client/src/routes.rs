@@ -38,7 +38,7 @@ pub(crate) struct Owner {
     log: Arc<Pool>,
     bulk: Arc<Pool>,
     /// The group that these connections belong to, if the route is a session's.
-    membership: Option<Membership>,
+    pub membership: Option<Membership>,
 }
 
 /// Counts a read's pages as unanswered until it is dropped.

@@ -33,6 +33,7 @@ use crate::options::ClientOptions;
 use crate::route_check::CircuitBreaker;
 use crate::router::Router;
 use crate::routes::{Owner, Whereabouts};
+use crate::token_groups::Membership;
 
 /// The longest that one attempt waits at a server. The route is checked between attempts, in case
 /// the log that it waits for is going to another server.
@@ -356,31 +357,32 @@ impl Tenant {
             Target { tenant: self.name().clone(), incarnation, generation: generation.max(lowest) };
         let wait_ms = u32::try_from(timing.wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         let request = Request::Tenant { target, wait_ms, operation };
-        let mut response = self.call_owner(&connection, &request, generation, timing).await?;
-        if let Response::Refused { error, .. } = &response
-            && error.code == ErrorCode::Unauthorized
-            && let Some(token) = self.context.router.http.credentials.token(Some(self.name()))
-        {
-            if !owner.may_present(&token) {
-                self.whereabouts.regroup(owner, self.context.router.pools());
-                let error = Error::moved("a new token needs other connections");
-                return Ok(Response::Refused { error, marks: None });
-            }
-            response =
-                match Box::pin(connection.call(&Request::Token(token.clone()), timing.deadline))
-                    .await?
-                {
-                    Response::Pong => {
-                        Box::pin(self.call_owner(&connection, &request, generation, timing)).await?
-                    }
-                    Response::Refused { error, marks } if error.code == ErrorCode::Unauthorized => {
-                        self.whereabouts.isolate(owner, token, self.context.router.pools());
-                        Response::Refused { error, marks }
-                    }
-                    refusal => refusal,
-                };
+        let refusal = match owner.membership.as_ref().is_some_and(Membership::needs_verifying) {
+            true => Error::unauthorized("the session no longer has a token"),
+            false => match self.call_owner(&connection, &request, generation, timing).await? {
+                Response::Refused { error, .. } if error.code == ErrorCode::Unauthorized => error,
+                response => return Ok(response),
+            },
+        };
+        let Some(token) = self.context.router.http.credentials.token(Some(self.name())) else {
+            return Ok(Response::Refused { error: refusal, marks: None });
+        };
+        if !owner.may_present(&token) {
+            self.whereabouts.regroup(owner, self.context.router.pools());
+            let error = Error::moved("a new token needs other connections");
+            return Ok(Response::Refused { error, marks: None });
         }
-        Ok(response)
+        match Box::pin(connection.call(&Request::Token(token.clone()), timing.deadline)).await? {
+            Response::Pong => {
+                owner.membership.iter().for_each(Membership::note_verified);
+                Box::pin(self.call_owner(&connection, &request, generation, timing)).await
+            }
+            Response::Refused { error, marks } if error.code == ErrorCode::Unauthorized => {
+                self.whereabouts.isolate(owner, token, self.context.router.pools());
+                Ok(Response::Refused { error, marks })
+            }
+            refusal => Ok(refusal),
+        }
     }
 
     /// Makes a setback of a refusal, and of an answer in a generation that has been replaced.

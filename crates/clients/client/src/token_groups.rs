@@ -3,6 +3,8 @@
 //! A server lets a connection do whatever any token that was presented on it allows, until that
 //! token expires. So connections belong to *groups*, and within a group at most one token
 //! covers a tenant at a time: a token gives way to its renewal once it has expired and is out of use.
+//! A server whose clock is behind still honours the old one, so no request is made under a renewal
+//! until a server has verified that.
 //! The tokens of different tenants can share a group. A token that is not for one
 //! tenant has a group to itself, and so have all sessions without a token.
 //!
@@ -10,6 +12,7 @@
 //! meanwhile. So a token that has been rejected shares a group only with other such tokens.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -19,11 +22,25 @@ use tidewell_types::TenantName;
 /// A group never forgets a tenant, so this bounds its memory, here and on the servers.
 const MOST_TENANTS: usize = 4096;
 
+/// A token that has a place in a group.
+#[derive(Debug)]
+struct Held {
+    token: Token,
+    /// Whether it has taken another's place, and no server has accepted it yet.
+    needs_verifying: AtomicBool,
+}
+
+impl Held {
+    fn new(token: &Token, is_renewal: bool) -> Arc<Held> {
+        Arc::new(Held { token: token.clone(), needs_verifying: is_renewal.into() })
+    }
+}
+
 #[derive(Debug)]
 enum Tokens {
     Only(Option<Token>),
     /// Each member holds a reference to its token.
-    ByTenant(Mutex<HashMap<TenantName, Arc<Token>>>),
+    ByTenant(Mutex<HashMap<TenantName, Arc<Held>>>),
 }
 
 #[derive(Debug)]
@@ -42,17 +59,20 @@ impl Group {
         tenant: Option<&TenantName>,
     ) -> Option<Membership> {
         let token = match (&self.tokens, token.zip(tenant)) {
-            (Tokens::Only(only), _) if only.as_ref() == token => token.cloned().map(Arc::new),
+            (Tokens::Only(only), _) if only.as_ref() == token => {
+                token.map(|it| Held::new(it, false))
+            }
             (Tokens::ByTenant(tokens), Some((token, tenant))) => {
                 let mut tokens = tokens.lock();
                 let has_room = match tokens.get(tenant) {
-                    Some(old) => Arc::strong_count(old) == 1 && has_given_way(old, token),
+                    Some(old) => Arc::strong_count(old) == 1 && has_given_way(&old.token, token),
                     None => tokens.len() < MOST_TENANTS,
                 };
                 if has_room {
-                    tokens.insert(tenant.clone(), Arc::new(token.clone()));
+                    let held = Held::new(token, tokens.contains_key(tenant));
+                    tokens.insert(tenant.clone(), held);
                 }
-                Some(tokens.get(tenant).filter(|held| ***held == *token)?.clone())
+                Some(tokens.get(tenant).filter(|held| held.token == *token)?.clone())
             }
             _ => return None,
         };
@@ -60,20 +80,23 @@ impl Group {
     }
 }
 
-/// Whether `old` has expired, and `new` claims the same rights. So no valid token gains by the old
-/// one's, even on a server whose clock is behind.
+/// Whether `old` has expired, and `new` claims at least its rights. So no token that has been verified
+/// gains by the old one's, even on a server whose clock is behind.
 fn has_given_way(old: &Token, new: &Token) -> bool {
     let (Ok(old), Ok(new)) = (Claims::unverified(old), Claims::unverified(new)) else {
         return false;
     };
-    old.scope == new.scope && old.time_left(system_clock()).is_err()
+    (&old.scope, old.tenant_id) == (&new.scope, new.tenant_id)
+        && old.issued.unix_ms <= new.issued.unix_ms
+        && old.expiry_unix_seconds <= new.expiry_unix_seconds
+        && old.time_left(system_clock()).is_err()
 }
 
 /// The right to use a group's connections, and to present one token on them.
 #[derive(Debug)]
 pub(crate) struct Membership {
     group: Arc<Group>,
-    token: Option<Arc<Token>>,
+    token: Option<Arc<Held>>,
 }
 
 impl Membership {
@@ -86,7 +109,16 @@ impl Membership {
     }
 
     pub fn is_for(&self, token: &Token) -> bool {
-        self.token.as_deref() == Some(token)
+        self.token.as_ref().is_some_and(|held| held.token == *token)
+    }
+
+    /// Whether a server must accept its token before any request is made.
+    pub fn needs_verifying(&self) -> bool {
+        self.token.as_ref().is_some_and(|held| held.needs_verifying.load(Relaxed))
+    }
+
+    pub fn note_verified(&self) {
+        self.token.iter().for_each(|held| held.needs_verifying.store(false, Relaxed));
     }
 }
 
@@ -112,7 +144,7 @@ impl TokenGroups {
         if let Some(membership) = groups.find_map(|group| group.admit(token.as_ref(), tenant)) {
             return membership;
         }
-        let held = token.clone().map(Arc::new);
+        let held = token.as_ref().map(|token| Held::new(token, false));
         let tokens = match tenant.cloned().zip(held.clone()) {
             Some(entry) => Tokens::ByTenant(Mutex::new([entry].into())),
             None => Tokens::Only(token),

@@ -95,3 +95,28 @@ async fn a_session_whose_token_is_rejected_leaves_the_connection_of_the_others()
     assert_ne!(ask(&mut scene, &bad).await.1, shared);
     assert_eq!(ask(&mut scene, &good).await.1, shared);
 }
+
+/// The server's clock may be behind, so that the connection still has the expired token's rights.
+#[tokio::test]
+async fn a_forged_renewal_makes_no_request_on_the_expired_tokens_connection() {
+    let (mut scene, directory) = (Scene::new().await, tempfile::tempdir().unwrap());
+    let keyring = Keyring::at(directory.path());
+    keyring.generate().unwrap();
+    scene.controller.set(route("inn", &scene.server.address, 1));
+    let client = scene.client.clone();
+    let session = |tenant, expiry_unix_seconds, suffix| {
+        let claims = Claims::lasting(Scope::Write(name(tenant)), Duration::ZERO);
+        let token = keyring.issue(&Claims { expiry_unix_seconds, ..claims }).unwrap();
+        let token = format!("{}{suffix}", token.expose()).parse().unwrap();
+        client.session(Credentials::of(token).unwrap()).tenant(&name(tenant))
+    };
+    let neighbour = session("inn", 1 << 40, "");
+    let shared = ask(&mut scene, &neighbour).await.1;
+    assert_eq!(ask(&mut scene, &session("t", 1, "")).await.1, shared);
+
+    let forger = session("t", 1 << 40, FORGED);
+    tokio::select! {
+        told = forger.marks() => assert_eq!(told, Err(Error::unauthorized("forged"))),
+        asked = scene.server.next() => panic!("{:?} has reached the server", asked.operation),
+    }
+}
