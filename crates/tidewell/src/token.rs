@@ -4,11 +4,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
 use tidewell_auth::{Claims, Credentials, IssueTime, Keyring, Scope, Signer, trusting};
 use tidewell_client::{Client, ClientOptions};
-use tidewell_types::{ErrorCode, TenantId, TenantName};
+use tidewell_types::{TenantId, TenantName};
 
 use crate::operator::connect::{FOR_A_QUESTION, LONGEST};
 use crate::output::Format;
@@ -70,30 +70,31 @@ struct IdLookup {
     /// How long to keep asking [default: 5s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
-    /// Do not ask the cluster, even if a URL is given
+    /// Name no id: the token is for this name in any cluster that trusts the key
     #[arg(long)]
     offline: bool,
 }
 
 impl IdLookup {
-    /// The id of the tenant that has the name, if there is one and the cluster can be asked.
-    async fn find(&self, keyring: &Keyring, name: &TenantName) -> Option<TenantId> {
-        let url = self.url.as_deref().filter(|_| !self.offline)?;
-        self.ask(url, keyring, name).await.unwrap_or_else(|why| {
-            eprintln!(
-                "warning: the token names no tenant id, since the cluster gave none: {why:#}"
-            );
-            None
-        })
+    /// The id of the tenant that has the name, unless the user has named no cluster to ask.
+    async fn find(&self, keyring: &Keyring, name: &TenantName) -> Result<Option<TenantId>> {
+        match &self.url {
+            _ if self.offline => Ok(None),
+            None => {
+                eprintln!(
+                    "warning: without --url or --tenant-id, the token is for {name} in every cluster \
+                     that trusts the key, or for that name's next tenant; --offline confirms that"
+                );
+                Ok(None)
+            }
+            Some(url) => self.ask(url, keyring, name).await.map(Some).with_context(|| {
+                format!("no token is issued without {name}'s id, unless you give --offline")
+            }),
+        }
     }
 
     /// It signs a token of its own, so a cluster with other keys cannot give it another tenant's id.
-    async fn ask(
-        &self,
-        url: &str,
-        keyring: &Keyring,
-        name: &TenantName,
-    ) -> Result<Option<TenantId>> {
+    async fn ask(&self, url: &str, keyring: &Keyring, name: &TenantName) -> Result<TenantId> {
         let mut claims = Claims::lasting(Scope::Read(name.clone()), LOOKUP_TOKEN_LIFETIME);
         // Whichever tenant has the name must take it, even if this clock is behind.
         claims.issued = IssueTime { unix_ms: claims.expiry_unix_seconds * 1000 };
@@ -105,10 +106,8 @@ impl IdLookup {
             checks_undurable_wal: false,
             ..ClientOptions::default()
         };
-        match Client::new(url, options)?.tenant(name).state().await {
-            Err(error) if error.code == ErrorCode::NoSuchTenant => Ok(None),
-            state => Ok(state?.tenant_id),
-        }
+        let state = Client::new(url, options)?.tenant(name).state().await?;
+        state.tenant_id.context("the cluster's version has no tenant ids")
     }
 }
 
@@ -141,7 +140,7 @@ pub async fn run(Args { command, dir, format }: Args) -> Result<()> {
             // A missing key is to be the only complaint.
             Signer::read(&keyring.signing_key())?;
             let tenant_id = match (tenant_id, scope.tenant()) {
-                (None, Some(name)) => lookup.find(&keyring, name).await,
+                (None, Some(name)) => lookup.find(&keyring, name).await?,
                 _ => tenant_id,
             };
             let claims = Claims { tenant_id, ..Claims::lasting(scope, lifetime) };

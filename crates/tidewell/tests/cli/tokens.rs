@@ -292,15 +292,18 @@ async fn a_token_names_the_id_if_that_is_given_or_can_be_learnt_and_is_issued_in
     let issue = async |rest: &str| {
         let line = format!("token --dir {} issue write {rest}", keys.display());
         let output = Shell::default().run(&line, b"").await;
-        let token = String::from_utf8(output.stdout).unwrap().trim().parse().unwrap();
+        assert_eq!(output.status.success(), !output.stdout.is_empty());
+        let token = String::from_utf8(output.stdout).unwrap().trim().parse().ok();
+        let token = token.filter(|_| output.status.success())?;
         let named = Claims::unverified(&token).unwrap().tenant_id.map(|it| it.to_string());
-        (named, output.stderr.starts_with(b"warning:"))
+        Some((named, output.stderr.starts_with(b"warning:")))
     };
-    let with_id = (Some(id.to_owned()), false);
+    let with_id = Some((Some(id.to_owned()), false));
     assert_eq!(issue(&format!("shop --url {url} --timeout 2m")).await, with_id);
     assert_eq!(issue(&format!("shop --tenant-id {id}")).await, with_id);
-    assert_eq!(issue(&format!("unused --url {url} --timeout 2m")).await, (None, false));
-    assert_eq!(issue("shop").await, (None, false));
+    assert_eq!(issue(&format!("unused --url {url} --timeout 2m")).await, None);
+    assert_eq!(issue(&format!("unused --url {url} --offline")).await, Some((None, false)));
+    assert_eq!(issue("shop").await, Some((None, true)));
     cluster.up.stop().await;
-    assert_eq!(issue(&format!("shop --url {url} --timeout 100ms")).await, (None, true));
+    assert_eq!(issue(&format!("shop --url {url} --timeout 100ms")).await, None);
 }
