@@ -86,7 +86,9 @@ impl Keyring {
         let mut params = described(CertificateParams::new(hosts)?, name, lifetime);
         // OpenSSL takes a certificate for self-signed if it has the same subject as its authority.
         params.distinguished_name.push(DnType::OrganizationalUnitName, "Nodes");
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // A controller shows its certificate to etcd, and a member of etcd to the other members.
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let key = certificate_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(authority(), authority_key))?;

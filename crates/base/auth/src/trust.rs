@@ -18,18 +18,27 @@ use crate::files::{KeyError, read_pem};
 /// The file is read again before a certificate is refused, so a process that runs on, such as a
 /// writer with unsaved log, takes up a new authority.
 pub fn trusting(authorities: &Path) -> Result<Network, KeyError> {
-    let known = Mutex::new(read_verifier(authorities)?);
-    let path = std::path::absolute(authorities).unwrap_or_else(|_| authorities.into());
-    Ok(Network::default().with_tls(Some(Arc::new(Authorities { path, known })))?)
+    Authorities::network(authorities, read_verifier)
 }
 
-fn read_verifier(path: &Path) -> Result<Arc<WebPkiServerVerifier>, KeyError> {
+/// The same, but it trusts the machine's authorities too.
+#[cfg(feature = "serving")]
+pub(crate) fn trusting_also(authorities: &Path) -> Result<Network, KeyError> {
+    Authorities::network(authorities, |path| {
+        Ok(Arc::new(tidewell_net::machine_authorities(read_pem(path, "a certificate")?)?))
+    })
+}
+
+type ReadVerifier = fn(&Path) -> Result<Arc<dyn ServerCertVerifier>, KeyError>;
+
+fn read_verifier(path: &Path) -> Result<Arc<dyn ServerCertVerifier>, KeyError> {
     let mut roots = RootCertStore::empty();
     for certificate in read_pem(path, "a certificate")? {
         roots.add(certificate)?;
     }
     WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into())
         .build()
+        .map(|verifier| verifier as _)
         .map_err(|_| KeyError::Contents(path.into(), "a certificate"))
 }
 
@@ -37,11 +46,18 @@ fn read_verifier(path: &Path) -> Result<Arc<WebPkiServerVerifier>, KeyError> {
 #[derive(Debug)]
 struct Authorities {
     path: PathBuf,
-    known: Mutex<Arc<WebPkiServerVerifier>>,
+    read: ReadVerifier,
+    known: Mutex<Arc<dyn ServerCertVerifier>>,
 }
 
 impl Authorities {
-    fn known(&self) -> Arc<WebPkiServerVerifier> {
+    fn network(path: &Path, read: ReadVerifier) -> Result<Network, KeyError> {
+        let known = Mutex::new(read(path)?);
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+        Ok(Network::default().with_tls(Some(Arc::new(Authorities { path, read, known })))?)
+    }
+
+    fn known(&self) -> Arc<dyn ServerCertVerifier> {
         self.known.lock().clone()
     }
 }
@@ -55,13 +71,13 @@ impl ServerCertVerifier for Authorities {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let verify = |by: &WebPkiServerVerifier| {
+        let verify = |by: &dyn ServerCertVerifier| {
             by.verify_server_cert(certificate, intermediates, name, ocsp, now)
         };
-        verify(&self.known()).or_else(|refusal| {
+        verify(&*self.known()).or_else(|refusal| {
             // A file that is being rewritten must not replace authorities that are still good.
-            let fresh = read_verifier(&self.path).map_err(|_| refusal)?;
-            verify(&fresh).inspect(|_| *self.known.lock() = fresh.clone())
+            let fresh = (self.read)(&self.path).map_err(|_| refusal)?;
+            verify(&*fresh).inspect(|_| *self.known.lock() = fresh.clone())
         })
     }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustls::ClientConfig;
+use rustls::client::ResolvesClientCert;
 use rustls::client::danger::ServerCertVerifier;
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
@@ -40,6 +41,15 @@ impl Network {
         verifier: Option<Arc<dyn ServerCertVerifier>>,
     ) -> Result<Network, rustls::Error> {
         Ok(Network { tls: Some(Arc::new(client_config(verifier)?)), ..self })
+    }
+
+    /// The same network, whose TLS shows a certificate to a server that asks for one.
+    #[must_use]
+    pub fn with_certificate(mut self, certificate: Arc<dyn ResolvesClientCert>) -> Network {
+        if let Some(config) = &mut self.tls {
+            Arc::make_mut(config).client_auth_cert_resolver = certificate;
+        }
+        self
     }
 
     /// Whether it has come from [`Network::with_tls`].

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::io::empty;
@@ -26,9 +26,11 @@ const FRUGAL_UNSENT_BYTES: usize = 16 << 10;
 #[derive(Debug)]
 pub struct Session(pub(crate) TlsStream<ReadAhead>);
 
-/// Judges certificates as a client does that trusts the machine's authorities.
-pub fn machine_authorities() -> Result<impl ServerCertVerifier, rustls::Error> {
-    rustls_platform_verifier::Verifier::new(default_provider().into())
+/// Judges certificates as a client does that trusts the machine's authorities, and the `further` ones.
+pub fn machine_authorities(
+    further: Vec<CertificateDer<'static>>,
+) -> Result<impl ServerCertVerifier, rustls::Error> {
+    rustls_platform_verifier::Verifier::new_with_extra_roots(further, default_provider().into())
 }
 
 pub(crate) fn client_config(

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{
-    AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES, ServerKeys,
+    AccessConfig, AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES,
+    ServerKeys,
 };
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
 use tidewell_protocol::serving::VERSION;
@@ -71,9 +72,10 @@ pub async fn run(
     keys.check_urls(&config.advertise_url)?;
     let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
         (Some(members), None) => {
-            // Its certificates, if it has any, are not the cluster's.
-            let etcd =
-                Etcd::new(&Network::default(), members, &config.etcd_prefix, config.lease_seconds);
+            let AccessConfig { tls_cert, tls_key, tls_ca, .. } = config.access;
+            let network = Etcd::network(&members, tls_cert.zip(tls_key), tls_ca);
+            let network = network.map_err(AccessError::from)?;
+            let etcd = Etcd::new(&network, members, &config.etcd_prefix, config.lease_seconds);
             Box::new(etcd.map_err(RunError::Http)?.with_clocks(Clocks::SYSTEM))
         }
         (None, Some(dir)) => {

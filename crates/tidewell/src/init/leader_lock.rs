@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use tidewell_controller::{
     Embedded, Etcd, LONGEST_LEADER_LEASE, LeaderLease, Standing, Storage, StorageError,
 };
-use tidewell_net::{Network, acquire_when_released};
+use tidewell_net::acquire_when_released;
 use tidewell_protocol::peers::Peers;
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,15 @@ pub struct LeaderLock {
     /// The controllers' --etcd-prefix
     #[arg(long, env = "TIDEWELL_ETCD_PREFIX", default_value = "/tidewell")]
     etcd_prefix: String,
+    /// A certificate to show to etcd, such as a controller's
+    #[arg(long, value_name = "FILE", requires = "tls_key", requires = "etcd")]
+    tls_cert: Option<PathBuf>,
+    /// Holds that certificate's private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// With that certificate, also trust the authorities in this file to certify etcd
+    #[arg(long, env = "TIDEWELL_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
     /// At least the controllers' --lease-seconds
     #[arg(long, env = "TIDEWELL_LEASE_SECONDS", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -60,7 +69,8 @@ impl LeaderLock {
 
     async fn open(&self) -> Result<Option<Box<dyn Storage>>> {
         if let Some(members) = self.etcd.clone() {
-            let network = Network::default();
+            let certificate = self.tls_cert.clone().zip(self.tls_key.clone());
+            let network = Etcd::network(&members, certificate, self.tls_ca.clone())?;
             let etcd = Etcd::new(&network, members, &self.etcd_prefix, self.lease_seconds)?;
             return Ok(Some(Box::new(etcd)));
         }

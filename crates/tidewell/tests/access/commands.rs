@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::sync::LazyLock;
 
+use tidewell_local::Port;
 use tidewell_types::ClusterId;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -86,6 +87,34 @@ async fn no_role_listens_beyond_loopback_without_tokens_and_tls_unless_told_to()
         let complaint = run(dir, &format!("{line} --listen 192.0.2.1:0")).await.unwrap_err();
         assert!(complaint.contains("cannot listen on 192.0.2.1"), "{line}: {complaint}");
     }
+}
+
+#[tokio::test]
+async fn a_controller_leads_on_an_etcd_that_admits_only_the_clusters_certificates() {
+    let dir = scratch();
+    let dir = dir.path();
+    make_keys(dir).await;
+    let ports = [0; 2].map(|port| Port::reserve(port).unwrap());
+    let (client, peer) = (ports[0].address, ports[1].address);
+    let line = format!(
+        "--pdeathsig KILL etcd --data-dir etcd --client-cert-auth --trusted-ca-file tidewell-keys/ca.crt \
+         --cert-file tidewell-keys/node.crt --key-file tidewell-keys/node.key \
+         --listen-client-urls https://{client} --advertise-client-urls https://{client} \
+         --listen-peer-urls http://{peer} --initial-advertise-peer-urls http://{peer} \
+         --initial-cluster default=http://{peer}"
+    );
+    let mut etcd = Command::new("setpriv");
+    etcd.args(line.split_whitespace()).current_dir(dir).stderr(Stdio::null()).kill_on_drop(true);
+    let _etcd = etcd.spawn().unwrap();
+
+    let line = format!("controller --etcd https://{client} --listen 127.0.0.1:0 {TOKENS} {TLS}");
+    let (_controller, url) = start(dir, &line).await;
+    let access = "--token-file admin.token --tls-ca tidewell-keys/ca.crt --timeout 50s";
+    run(dir, &format!("node list --url {url} {access}")).await.unwrap();
+    let mut stranger = Command::new("curl");
+    stranger.args(["--silent", "--noproxy", "*", "--cacert", "tidewell-keys/ca.crt"]);
+    let stranger = stranger.arg(format!("https://{client}/health")).current_dir(dir).output();
+    assert!(!stranger.await.unwrap().status.success());
 }
 
 #[tokio::test]

@@ -5,16 +5,19 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::client::{
+    ResolvesClientCert, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{Error, RootCertStore};
-use tidewell_net::{is_about_dates, machine_authorities};
+use rustls::{Error, RootCertStore, SignatureScheme};
+use tidewell_net::{Network, is_about_dates, machine_authorities};
 
 use crate::files::{KeyError, read_pem};
 use crate::scope::system_clock;
+use crate::trust::trusting_also;
 
 #[derive(Debug)]
 pub(crate) struct Certificate {
@@ -63,7 +66,7 @@ impl Certificate {
     fn check_dates(&self, key: &CertifiedKey) -> Result<(), Error> {
         let of_dates = |it: Result<(), Error>| it.err().filter(is_about_dates).map_or(Ok(()), Err);
         let Err(flaw) = of_dates(check_chain(key, &self.roots.read())) else { return Ok(()) };
-        let load = || machine_authorities().ok().map(|it| Box::new(it) as _);
+        let load = || machine_authorities(Vec::new()).ok().map(|it| Box::new(it) as _);
         match (&self.authorities, self.hosts.first()) {
             (None, Some(host)) => match self.machine.get_or_init(load) {
                 Some(machine) => of_dates(check_by(&**machine, key, host)),
@@ -84,7 +87,7 @@ impl Certificate {
         let mut covered = self.hosts.iter().filter(|host| check_host(current, host).is_ok());
         covered.try_for_each(|host| {
             if self.authorities.is_none()
-                && let Ok(machine) = machine_authorities()
+                && let Ok(machine) = machine_authorities(Vec::new())
                 && check_by(&machine, current, host).is_ok()
             {
                 check_by(&machine, fresh, host)?;
@@ -132,6 +135,28 @@ impl ResolvesServerCert for Certificate {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
         Some(self.current.read().clone())
     }
+}
+
+/// Connections that a process opens to etcd are few and last, so each reads the files again.
+impl ResolvesClientCert for Certificate {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        _ = self.read_again();
+        Some(self.current.read().clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+/// A network that speaks only TLS, and shows the certificate in `paths`, which are those of its chain and
+/// its key. It trusts the machine's authorities, and those in the file `authorities`.
+pub fn showing(paths: [PathBuf; 2], authorities: Option<PathBuf>) -> Result<Network, KeyError> {
+    let network = match &authorities {
+        Some(path) => trusting_also(path)?,
+        None => Network::default().with_tls(None)?,
+    };
+    Ok(network.with_certificate(Arc::new(Certificate::read(paths, Vec::new(), authorities)?)))
 }
 
 #[cfg(test)]

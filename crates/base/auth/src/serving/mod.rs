@@ -17,6 +17,7 @@ mod strangers;
 
 pub use auth_middleware::{AuthMiddleware, HTTP_CONNECTION_BYTES, forbidden};
 pub use budget::{Budget, BudgetLease};
+pub use certificate::showing;
 pub use config::{AccessConfig, AccessError};
 pub use connection_limiter::{ConnectionLimiter, ConnectionPermit};
 pub use crc_layer::with_crcs;

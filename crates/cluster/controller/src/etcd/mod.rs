@@ -14,6 +14,7 @@ mod offers;
 mod renewal;
 mod vacancy;
 
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,8 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_auth::KeyError;
+use tidewell_auth::serving::showing;
 use tidewell_net::{HttpError, HttpOptions, Network};
 use tidewell_protocol::control::Revocations;
 use tidewell_protocol::peers::Peers;
@@ -52,6 +55,20 @@ pub struct Etcd {
 }
 
 impl Etcd {
+    /// The way to `members`. If they speak TLS, it shows them the certificate whose chain and key are in
+    /// the files `certificate`, and trusts the `authorities` beside the machine's.
+    pub fn network(
+        members: &Peers,
+        certificate: Option<(PathBuf, PathBuf)>,
+        authorities: Option<PathBuf>,
+    ) -> Result<Network, KeyError> {
+        let has_tls = members.urls().iter().all(|url| url.starts_with("https:"));
+        match certificate.filter(|_| has_tls) {
+            Some(paths) => showing(paths.into(), authorities),
+            None => Ok(Network::default()),
+        }
+    }
+
     /// Uses the keys under `prefix`. A leader that is not heard for `lease_seconds`, or for
     /// [`LONGEST_LEADER_LEASE`] if that is less, is replaced.
     pub fn new(
