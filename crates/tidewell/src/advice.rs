@@ -75,6 +75,7 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
         ErrorCode::Conflict => {
             "look at `tidewell tenant show` or `tidewell node list`, then try again"
         }
+        ErrorCode::OutcomeUnknown => "read the pages before you write them again",
         ErrorCode::Invalid => "nothing was changed, see --help",
         ErrorCode::Unauthorized => "give --token-file a token from `tidewell token issue`",
         ErrorCode::Corrupt => "audit the bucket with `tidewell scrub --deep`",

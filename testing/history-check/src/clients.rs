@@ -190,7 +190,7 @@ impl Actor {
             let asked = self.subject.now();
             match timeout(DEADLINE, self.write_and_read_back()).await {
                 Ok(Ok(end)) => written = end,
-                Ok(Err(error)) if error.code != ErrorCode::Conflict => {
+                Ok(Err(error)) if !error.code.is_overtaken() => {
                     self.subject.note(asked, Fact::Refused(Asked::Other, error));
                 }
                 _ => {}

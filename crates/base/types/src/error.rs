@@ -72,6 +72,15 @@ codes! {
     RateLimited = 11, rate_limited, 429, true;
     /// The tenant has reached its limit on stored bytes, and nothing was changed.
     Full = 12, full, 507, false;
+    /// A writer has met another writer's log, and cannot tell whether its own was saved. No server sends this.
+    OutcomeUnknown = 13, outcome_unknown, 500, false;
+}
+
+impl ErrorCode {
+    /// Whether a writer has stopped because of another writer, whatever has become of its own log.
+    pub fn is_overtaken(self) -> bool {
+        matches!(self, ErrorCode::Conflict | ErrorCode::OutcomeUnknown)
+    }
 }
 
 impl fmt::Display for ErrorCode {

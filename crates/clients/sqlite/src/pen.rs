@@ -113,7 +113,8 @@ impl Pen {
         let usual = LargeEntry::new(lsn);
         let part_bytes = usual.part_bytes.max(part_pages * PAGE_BYTES);
         let entry = LargeEntry { unix_ms: Some(unix_ms), part_bytes, ..usual };
-        let outcome = self.writer.append_in_parts(entry, changes).await.map(drop);
+        let outcome = self.writer.append_in_parts(entry, changes).await;
+        let outcome = outcome.map(drop).map_err(as_conflict);
         if outcome.as_ref().is_err_and(|error| error.code != ErrorCode::Full) {
             // Either the commit or this entry can follow the last one, so this also ends the doubt.
             _ = self.fence(Lsn(last.0.saturating_add(1))).await;
@@ -155,9 +156,15 @@ impl Pen {
 
     /// The writer retries for ever, but SQLite's caller must get an answer.
     async fn within<T>(&self, wait: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        timeout(self.timeout, wait).await.unwrap_or_else(|_| {
+        let outcome = timeout(self.timeout, wait).await.unwrap_or_else(|_| {
             let why = self.writer.trouble().map_or("no answer".into(), |why| why.to_string());
             Err(Error::unavailable(format!("gave up after {:?}: {why}", self.timeout)))
-        })
+        });
+        outcome.map_err(as_conflict)
     }
+}
+
+/// A pen learns an entry's [fate](Pen::fate) from the stamps, whatever its writer knows.
+fn as_conflict(error: Error) -> Error {
+    if error.code.is_overtaken() { Error::conflict(error.message) } else { error }
 }

@@ -122,7 +122,7 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
     let end = writer.progress().appended;
     match saved {
         Ok(_) => {}
-        Err(rival) if rival.code == ErrorCode::Conflict => {
+        Err(rival) if rival.code.is_overtaken() => {
             let first = entries.first().map_or(Ok(end), |entry| mark_after(start, entry))?;
             settle(tenant, start, first, end, rival).await?;
         }
@@ -206,7 +206,8 @@ async fn settle(tenant: &Tenant, start: Mark, first: Mark, end: Mark, rival: Err
         // A delayed copy of our append is taken whenever the log ends at `start`. It may end there
         // again until the rival's is durable.
         Ok(marks) if is_rivals(marks.ingested) && tenant.save(marks.ingested).await.is_ok() => {
-            Err(rival.into())
+            let taken = format!("a second writer has taken the log to {}", marks.ingested);
+            Err(Error::conflict(taken).into())
         }
         _ => Err(in_doubt(rival)),
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewell_types::{Error, ErrorCode, Generation, Lsn};
+use tidewell_types::{Error, Generation, Lsn};
 use tokio::time::timeout;
 
 use super::author::compose;
@@ -28,7 +28,7 @@ pub async fn write_then_read(job: Job) {
     while rest(job.plan.pace).await {
         match timeout(WRITING_LIMIT, write(&job)).await {
             Ok(Ok(end)) => written = end,
-            Ok(Err(error)) if error.code != ErrorCode::Conflict && !job.id.refused(&error) => {
+            Ok(Err(error)) if !error.code.is_overtaken() && !job.id.refused(&error) => {
                 return;
             }
             _ => {}

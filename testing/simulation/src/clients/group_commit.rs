@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewell_client::WriteLock;
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Error, ErrorCode};
+use tidewell_types::Error;
 use tokio::time::timeout;
 
 use super::author::compose;
@@ -26,8 +26,7 @@ pub async fn take_turns(job: Job) {
             other => other.map(drop),
         };
         lock.release().await;
-        if outcome.is_err_and(|error| error.code != ErrorCode::Conflict && !job.id.refused(&error))
-        {
+        if outcome.is_err_and(|error| !error.code.is_overtaken() && !job.id.refused(&error)) {
             return;
         }
     }

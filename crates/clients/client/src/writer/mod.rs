@@ -40,9 +40,10 @@ use state::{Role, WriterState};
 /// new owner and sends them again, whether or not its user is calling it. It retries for ever, so
 /// its waits have no deadline; [`LogWriter::trouble`] tells what is holding them up.
 ///
-/// It fails for good if the server's log is not the one that it wrote (`conflict`: there is a
-/// second writer), or if the tenant is deleted. If that writer has only continued its whole log, it
-/// takes no more entries, but still makes its own durable.
+/// It fails for good if the tenant is deleted, or if it meets a second writer's log. That is a `conflict`
+/// if none of its own entries above [`Progress::durable`] is or will be saved, and `outcome_unknown` if it
+/// cannot tell. If the second writer has only continued its whole log, it takes no more entries, but still
+/// makes its own durable.
 ///
 /// `unauthorized`, `full`, `corrupt` and a server's `invalid` may pass, as when a token is renewed or requests
 /// were damaged in memory. A call that is waiting returns such a refusal, but the writer keeps its log
@@ -94,7 +95,7 @@ impl Tenant {
     }
 
     /// Makes the log durable through a recent mark, whoever wrote it, and returns the marks then.
-    /// It fails with `conflict` if that log was lost first.
+    /// It fails with `conflict` if that log was lost first, or if the mark is no longer recent.
     pub async fn save(&self, through: Mark) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.context.deadline;
         let flush = |owner: Arc<Owner>, timing| async move {

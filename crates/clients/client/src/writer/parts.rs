@@ -12,7 +12,7 @@ use tidewell_types::{Change, EntryHeader, Error, ErrorCode, Lsn, MAX_PARTS, Mark
 use tokio::time::Instant;
 
 use super::LogWriter;
-use super::resend_buffer::second_writer;
+use super::resend_buffer::lacks_append;
 use super::send_task::ask_as_writer;
 use crate::connection::transfer_time;
 use crate::read::Position;
@@ -55,7 +55,8 @@ impl LogWriter {
     /// Each part is retried for the tenant's [deadline](crate::Tenant::with_deadline). Once the first is
     /// taken, the others wait for as long as the tenant's `log_bytes_per_second` demands.
     ///
-    /// The writer does not keep the entry. A final refusal means that this call has not appended it.
+    /// The writer does not keep the entry. A final refusal means that this call has not appended it,
+    /// unless that is `outcome_unknown`.
     /// After a retryable error, or if the future is dropped, it may be in the log: repeat
     /// the call to settle that. Any other entry would stop the writer with `conflict` if this one is there.
     pub async fn append_in_parts<D, Changes>(
@@ -80,36 +81,48 @@ impl LogWriter {
                 marks => marks,
             };
             // An earlier copy of the last part may have been taken, whatever a later one was told.
-            let marks = marks.map_err(|error| match error.code {
-                ErrorCode::Unauthorized | ErrorCode::Corrupt
-                    if was_settled && !self.state.is_settled() =>
-                {
-                    error.in_doubt()
+            let in_doubt = |error: Error| {
+                let is_final = !error.code.is_retryable() && error.code != ErrorCode::NoSuchTenant;
+                if is_final && was_settled && !self.state.is_settled() {
+                    return error.in_doubt();
                 }
-                _ => error,
-            })?;
+                error
+            };
+            let marks = marks.map_err(in_doubt)?;
             if marks.ingested == previous {
                 continue;
             }
             // An earlier attempt may have succeeded, which only the digest of the whole entry shows.
-            while marks.ingested.lsn == entry.lsn && parts.next_append()?.is_some() {}
-            if marks.ingested != parts.end || !parts.is_complete() {
-                if marks.ingested == self.progress().appended {
-                    let lsn = entry.lsn;
-                    return Err(Error::invalid(format!(
-                        "entry {lsn} was appended with other changes"
-                    )));
+            let may_be_continued = marks.ingested.lsn > entry.lsn && !self.state.is_settled();
+            while (marks.ingested.lsn == entry.lsn || may_be_continued)
+                && parts.next_append().map_err(in_doubt)?.is_some()
+            {}
+            let end = parts.end;
+            let saved = match parts.is_complete() && (marks.ingested == end || may_be_continued) {
+                true if marks.durable == end => Some(marks),
+                true => match self.tenant.save(end).await {
+                    Err(error) if error.code == ErrorCode::Conflict => None,
+                    saved => Some(saved.map_err(Error::in_doubt)?),
+                },
+                false => None,
+            };
+            let Some(saved) = saved else {
+                let (lsn, is_own) = (entry.lsn, marks.ingested == self.progress().appended);
+                if is_own {
+                    let other = format!("entry {lsn} was appended with other changes");
+                    return Err(Error::invalid(other));
                 }
-                let error = second_writer(marks.ingested);
+                let error = self.state.overtaken(marks, lacks_append(marks, previous, end));
                 self.state.fail(error.clone());
                 return Err(error);
+            };
+            self.state.expect_parts(end);
+            self.state.observe(Marks { ingested: end, durable: end, ..saved })?;
+            if saved.ingested != end {
+                self.state.fail(self.state.overtaken(saved, true));
             }
-            let is_saved = marks.durable == parts.end;
-            let marks = if is_saved { marks } else { self.tenant.save(parts.end).await? };
-            self.state.expect_parts(parts.end);
-            self.state.observe(marks)?;
             alone.release();
-            return Ok(Position { lsn: entry.lsn, generation: marks.generation });
+            return Ok(Position { lsn: entry.lsn, generation: saved.generation });
         }
         Err(Error::unavailable(format!("the parts of entry {} were lost each time", entry.lsn)))
     }

@@ -413,15 +413,12 @@ impl ResendBuffer {
             marks = self.own_part_of(marks);
         }
         if marks.durable.lsn >= self.durable.lsn {
-            let saved = self.segments_through(marks.durable)?;
-            self.held_bytes -= self.segments.drain(..saved).map(|s| s.entries.len()).sum::<usize>();
-            self.ingested_segments = self.ingested_segments.saturating_sub(saved);
-            if saved > 0 {
-                self.durable = marks.durable;
-                self.acknowledged
-                    .drain(..self.acknowledged.partition_point(|&end| end <= marks.durable.lsn));
-            }
-            self.advance_flush();
+            let saved = self.segments_through(marks.durable);
+            // The log of one attachment only grows, so a rival has built on all that it has acknowledged.
+            let is_continued = !is_new && marks.durable.lsn > self.ingested().lsn;
+            let continued = if is_continued { self.ingested_segments } else { 0 };
+            self.note_saved(*saved.as_ref().unwrap_or(&continued));
+            saved?;
         } else if is_new {
             return Err(Error::corrupt(format!(
                 "generation {} has saved only {}, though {} was reported durable",
@@ -461,6 +458,25 @@ impl ResendBuffer {
         Ok(())
     }
 
+    /// Lets go of the first `count` segments, which are durable.
+    fn note_saved(&mut self, count: usize) {
+        for Segment { entries, end, .. } in self.segments.drain(..count) {
+            self.held_bytes -= entries.len();
+            self.durable = end;
+        }
+        self.ingested_segments = self.ingested_segments.saturating_sub(count);
+        self.acknowledged
+            .drain(..self.acknowledged.partition_point(|&end| end <= self.durable.lsn));
+        self.advance_flush();
+    }
+
+    /// Whether a log with these `marks` has none of the entries that this writer holds.
+    pub fn is_absent_from(&self, marks: Marks) -> bool {
+        let first = self.segments.iter().find(|segment| !segment.entries.is_empty());
+        let start = self.foreign_end().unwrap_or(self.durable);
+        first.is_none_or(|first| lacks_append(marks, start, first.end))
+    }
+
     /// What marks that reach beyond `appended` prove of this history.
     fn own_part_of(&self, marks: Marks) -> Marks {
         // The log of one attachment only grows, so it still has whatever it has acknowledged.
@@ -498,6 +514,13 @@ fn count_leading<T>(sorted: &VecDeque<T>, is_leading: impl Fn(&T) -> bool) -> us
         Some(trailing) => sorted.len() - trailing,
         None => sorted.partition_point(is_leading),
     }
+}
+
+/// Whether a log with these `marks` lacks every append that begins with the entries from `start` to `end`.
+/// A mark is the end of an append, so none lies within one.
+pub(super) fn lacks_append(marks: Marks, start: Mark, end: Mark) -> bool {
+    let is_short = |mark: Mark| mark.lsn <= end.lsn && mark != end;
+    is_short(marks.ingested) || is_short(marks.durable) && marks.durable.lsn > start.lsn
 }
 
 /// The error for a server whose log reaches a `mark` that this writer cannot account for.

@@ -246,11 +246,9 @@ impl SendTask {
                 self.state.observe(Marks { durable: through, ..marks }).map(drop)
             }
             Err(Setback::Refused(_, Some(marks))) if overtaken_in == Some(marks.generation) => {
-                self.state.observe(marks).and(Err(Error::conflict(format!(
-                    "a second writer has taken the log to {}; this writer's entries through \
-                     {through} were either lost, or saved too long ago for the server to tell",
-                    marks.ingested
-                ))))
+                // The server may merely have forgotten the mark.
+                self.state.observe(marks)?;
+                Err(self.state.overtaken(marks, false))
             }
             _ => Ok(()),
         }

@@ -50,7 +50,12 @@ impl SentAppends {
 
     /// Whether nothing above `durable` can reach the tenant.
     pub fn are_settled_by(&self, durable: Lsn) -> bool {
-        self.unanswered_until.max(self.answered_until) <= durable
+        self.answered_until <= durable && self.have_arrived_by(durable)
+    }
+
+    /// Whether none can still be taken by a tenant whose log is saved up to `durable`.
+    pub fn have_arrived_by(&self, durable: Lsn) -> bool {
+        self.unanswered_until <= durable
             && self.in_flight.iter().all(|&previous| previous < durable)
     }
 }

@@ -5,6 +5,9 @@
 //! flush when memory calls for one, and wakes only those who have something new to do. A writer
 //! that has failed stays failed, and holds no log. A refusal that may pass ends only the waits that
 //! had begun before it came.
+//!
+//! A writer fails with `conflict` only if none of its entries above `durable` is in the log, or can
+//! still get there. If another writer has stopped it and that is not certain, it says `outcome_unknown`.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,7 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::budget::{LogBudget, Share};
-use super::resend_buffer::{Appends, NextAction, Progress, ResendBuffer};
+use super::resend_buffer::{Appends, NextAction, Progress, ResendBuffer, second_writer};
 use super::sent_appends::{Outcome, SentAppends};
 
 /// See [`WriterOptions::on_progress`].
@@ -86,6 +89,20 @@ struct Guarded {
 impl Guarded {
     fn is_settled(&self) -> bool {
         self.sent.are_settled_by(self.buffer.progress().durable.lsn)
+    }
+
+    /// What to tell of an `error` that the server's `marks` have caused. `is_absent` says whether those
+    /// show that the log has none of the writer's unsaved entries.
+    fn judge(&self, error: Error, marks: Marks, is_absent: bool) -> Error {
+        let is_lost = is_absent && self.sent.have_arrived_by(marks.durable.lsn);
+        if error.code != ErrorCode::Conflict || is_lost || self.is_settled() {
+            return error;
+        }
+        Error::outcome_unknown(format!(
+            "{}; its own entries above {} may have been saved or not",
+            error.message,
+            self.buffer.progress().durable.lsn
+        ))
     }
 }
 
@@ -431,7 +448,15 @@ impl WriterState {
             on_progress.iter().for_each(|report| report(after));
             self.progressed.notify_waiters();
         }
-        verdict.map(|()| is_news)
+        verdict.map(|()| is_news).map_err(|error| {
+            let guarded = self.guarded.lock();
+            guarded.judge(error, marks, guarded.buffer.is_absent_from(marks))
+        })
+    }
+
+    /// The error of a writer whose `marks` show a second writer. See [`Guarded::judge`].
+    pub fn overtaken(&self, marks: Marks, is_absent: bool) -> Error {
+        self.guarded.lock().judge(second_writer(marks.ingested), marks, is_absent)
     }
 
     /// Notes what holds a task up, or that nothing does.

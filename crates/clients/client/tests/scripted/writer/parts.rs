@@ -48,6 +48,32 @@ async fn a_lost_answer_to_the_last_part_is_settled_without_a_controller() {
 }
 
 #[tokio::test]
+async fn an_entry_whose_answer_is_lost_is_no_conflict_once_another_writer_has_continued_it() {
+    for is_remembered in [true, false] {
+        let mut scene = Scene::new().await;
+        let writer = open(&mut scene).await;
+        let longer = marks(1, mark(2), mark(2));
+        let script = async {
+            let first = scene.server.next().await;
+            let through = marks_after(&first, 1).durable;
+            first.hang_up();
+            scene.server.next().await.conflict(longer);
+            loop {
+                let flush = scene.server.next_work(longer).await;
+                assert_eq!(flush.operation, Operation::Flush { through });
+                if is_remembered { flush.tell(longer) } else { flush.conflict(longer) }
+            }
+        };
+        let append = writer.append_in_parts(LargeEntry::new(Lsn(1)), || images(1));
+        let saved = tokio::select! { it = soon(append) => it, it = script => it };
+        let expected = if is_remembered { Ok(Lsn(1)) } else { Err(ErrorCode::OutcomeUnknown) };
+        assert_eq!(saved.map(|it| it.lsn).map_err(|it| it.code), expected);
+        assert_eq!(writer.progress().durable.lsn, Lsn(is_remembered.into()));
+        assert!(writer.append(&entry(3)).await.unwrap_err().code.is_overtaken());
+    }
+}
+
+#[tokio::test]
 async fn another_entry_at_the_last_ones_lsn_is_invalid_and_does_not_stop_the_writer() {
     let mut scene = Scene::new().await;
     let (writer, at_1) = (open(&mut scene).await, LargeEntry::new(Lsn(1)));
@@ -69,14 +95,17 @@ async fn another_entry_at_the_last_ones_lsn_is_invalid_and_does_not_stop_the_wri
 
 #[tokio::test]
 async fn a_refusal_is_not_final_if_an_earlier_copy_of_the_last_part_went_unanswered() {
-    for (is_lost, code) in [(false, ErrorCode::Unauthorized), (true, ErrorCode::Unavailable)] {
+    let refusals = [Error::unauthorized("expired"), Error::full("at its limit")];
+    for (refusal, is_lost) in refusals.into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let code = if is_lost { ErrorCode::Unavailable } else { refusal.code };
         let mut scene = Scene::new().await;
         let writer = open(&mut scene).await;
         let script = async {
             if is_lost {
                 scene.server.next().await.hang_up();
             }
-            scene.server.next().await.refuse(Error::unauthorized("expired"));
+            scene.server.next().await.refuse(refusal);
         };
         let append = writer.append_in_parts(LargeEntry::new(Lsn(1)), || images(1));
         assert_eq!(tokio::join!(soon(append), script).0.unwrap_err().code, code);

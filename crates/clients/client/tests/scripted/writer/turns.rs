@@ -39,7 +39,7 @@ async fn a_new_owners_longer_log_counts_only_if_a_flush_shows_that_it_has_the_wr
         };
         let saved =
             tokio::select! { it = soon(writer.wait_durable(Lsn(1))) => it, it = script => it };
-        assert_eq!(saved.err().map(|it| it.code), (!has_it).then_some(ErrorCode::Conflict));
+        assert_eq!(saved.err().map(|it| it.code), (!has_it).then_some(ErrorCode::OutcomeUnknown));
     }
 }
 
@@ -87,6 +87,44 @@ async fn a_writer_whose_mark_the_new_owner_has_forgotten_is_told_that_its_log_ma
         std::future::pending().await
     };
     let waited = tokio::select! { it = soon(writer.wait_durable(Lsn(1))) => it, it = script => it };
-    let error = waited.unwrap_err();
-    assert!(error.code == ErrorCode::Conflict && error.message.contains("or saved"), "{error}");
+    assert_eq!(waited.unwrap_err().code, ErrorCode::OutcomeUnknown);
+}
+
+#[tokio::test]
+async fn a_conflict_is_certain_only_if_the_append_was_refused_or_its_place_is_taken() {
+    let theirs = |lsn| Mark { lsn: Lsn(lsn), digest: Digest(7) };
+    for (is_answer_lost, rival, code) in [
+        (false, marks(1, theirs(5), theirs(5)), ErrorCode::Conflict),
+        (true, marks(1, theirs(1), theirs(1)), ErrorCode::Conflict),
+        // The rival may have built on the entry, or its own may yet be lost and make way for it.
+        (true, marks(1, theirs(5), theirs(5)), ErrorCode::OutcomeUnknown),
+        (true, marks(1, theirs(1), EMPTY), ErrorCode::OutcomeUnknown),
+    ] {
+        let mut scene = Scene::new().await;
+        let writer = open(&mut scene).await;
+        writer.append(&entry(1)).await.unwrap();
+        let script = async {
+            if is_answer_lost {
+                scene.server.next().await.appends(0, 1).hang_up();
+            }
+            loop {
+                scene.server.next_work(rival).await.conflict(rival);
+            }
+        };
+        let waited =
+            tokio::select! { it = soon(writer.wait_durable(Lsn(1))) => it, it = script => it };
+        assert_eq!(waited.unwrap_err().code, code, "{rival:?}");
+    }
+}
+
+#[tokio::test]
+async fn entries_that_a_rival_has_built_on_are_durable_although_a_later_one_is_a_conflict() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    let _watch = ingest(&writer, &mut scene.server, 1).await;
+    writer.append(&entry(9)).await.unwrap();
+    let theirs = Mark { lsn: Lsn(5), digest: Digest(7) };
+    scene.server.next().await.conflict(marks(1, theirs, theirs));
+    assert_eq!(soon(writer.wait_durable(Lsn(9))).await.unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(writer.wait_durable(Lsn(1)).await.unwrap().lsn, Lsn(1));
 }
