@@ -20,7 +20,7 @@ the cluster, and no cluster has been named whose tenant could be mistaken.
 
 ## The test
 
-The test of `token issue`'s lookup, in `crates/tidewell/tests/cli/tokens.rs`.
+`a_token_names_the_id_or_is_refused_unless_no_cluster_is_to_be_asked`, in `crates/tidewell/tests/cli/tokens.rs`.
 
 ## What it cost
 

@@ -273,13 +273,13 @@ async fn after_a_second_adoption_a_token_for_a_free_name_reads_its_first_tenant(
     adopted.up.stop().await;
 
     let adopted = estate.adopt("february").await;
-    let [token, _] = adopted.issue("shop").await;
+    let token = adopted.run("token issue read shop --offline").await;
     adopted.create("shop", "shop").await;
     adopted.assert_reads(&token, "shop", "shop").await;
 }
 
 #[tokio::test]
-async fn a_token_names_the_id_if_that_is_given_or_can_be_learnt_and_is_issued_in_any_case() {
+async fn a_token_names_the_id_or_is_refused_unless_no_cluster_is_to_be_asked() {
     let estate = Estate::new().await;
     let cluster = estate.start("ours").await;
     cluster.create("shop", "shop").await;
