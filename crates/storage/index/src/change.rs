@@ -3,6 +3,7 @@
 //! Each is the first commit of a new attachment. So any later attach either finds the change, or
 //! takes its number and thereby cancels it for ever.
 
+mod purge;
 mod salvage;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tidewell_types::{
     UsageCounts,
 };
 
+use self::salvage::RestoreSource;
 use crate::attach::{AttachError, Attached, reserve};
 use crate::borrowers::prune;
 use crate::clock::Tenure;
@@ -66,12 +68,12 @@ pub enum TenantChange {
     },
     /// Writes a released tombstone.
     Delete {
-        /// For how long the tenant can be undeleted. `None` purges it, together with the retired
-        /// indexes of its namespace. A damaged tenant is always purged.
+        /// For how long the tenant can be undeleted. `None` purges it, together with all its
+        /// retired indexes. A damaged tenant is always purged.
         grace: Option<Duration>,
     },
     /// Has a tombstone give up the retired index of this incarnation, and the earlier ones of the
-    /// same namespace.
+    /// same tenant.
     Purge(Incarnation),
     /// Brings back the retired index of this number, or else the latest deleted tenant, as a new
     /// incarnation. It keeps the namespace and the marks.
@@ -236,6 +238,10 @@ impl Attached {
         budget: Option<IndexBudget<'_>>,
     ) -> Result<Committer, ChangeError> {
         let mut names_used = 0;
+        let last_known = match self.header().state {
+            IndexState::Damaged => Box::pin(self.read_newest_undamaged()).await,
+            _ => None,
+        };
         let (mut header, map) = match change {
             TenantChange::Create(settings) => (self.created(settings), LayerMap::default()),
             TenantChange::Branch { parent, loan, lsn, is_at_end } => {
@@ -250,12 +256,22 @@ impl Attached {
             TenantChange::Rewind { to, grace } => {
                 self.rewound(to, grace, budget, &mut names_used).await?
             }
-            TenantChange::Delete { grace } => (self.deleted(grace)?, LayerMap::default()),
-            TenantChange::Purge(incarnation) => (self.purged(incarnation), LayerMap::default()),
+            TenantChange::Delete { grace } => (self.deleted(grace).await?, LayerMap::default()),
+            TenantChange::Purge(incarnation) => {
+                (self.purged(incarnation).await, LayerMap::default())
+            }
             TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
             TenantChange::Restore { store, index, grace, named_until_unix_ms } => {
                 self.reserve_instead(budget, index.memory_bytes())?;
-                let header = self.restored(index.header(), grace, named_until_unix_ms)?;
+                let mut header = self.restored(index.header(), grace, named_until_unix_ms)?;
+                if self.header().state == IndexState::Damaged {
+                    let source = RestoreSource {
+                        store: &store,
+                        header: index.header(),
+                        named_until_unix_ms,
+                    };
+                    header.succession = self.succession_by_force(last_known.as_ref(), source);
+                }
                 let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
                 (header, map)
             }
@@ -267,7 +283,7 @@ impl Attached {
             }
         };
         if self.header().state == IndexState::Damaged {
-            header.retired = Box::pin(self.salvage_kept_states()).await;
+            header.retired = Box::pin(self.salvage_kept_states(last_known.as_ref())).await;
             // The lost indexes may have listed borrowers (rule B7).
             header
                 .add_borrowers(self.store.retry_forever(|| self.indexes().list_borrowers()).await);
@@ -375,20 +391,22 @@ impl Attached {
         }
     }
 
-    fn deleted(&self, grace: Option<Duration>) -> Result<Header, Error> {
+    async fn deleted(&self, grace: Option<Duration>) -> Result<Header, Error> {
         let previous = self.header();
         let mut next = self.changed(IndexState::Tombstone, &self.no_tenant());
         self.retire_in(&mut next, RetiredFor::Deletion, grace)?;
         if grace.is_none() {
-            next.retired.retain(|it| it.created != previous.namespace.created);
+            let purged = self.namespaces_of_tenant(previous, previous.namespace.created).await;
+            next.retired.retain(|it| !purged.contains(&it.created));
         }
         Ok(next)
     }
 
-    fn purged(&self, incarnation: Incarnation) -> Header {
+    async fn purged(&self, incarnation: Incarnation) -> Header {
         let mut next = self.changed(IndexState::Tombstone, &self.no_tenant());
         if let Some(meant) = self.header().kept_states().find(|it| it.incarnation == incarnation) {
-            next.retired.retain(|it| it.created != meant.created || it.number > meant.number);
+            let purged = self.namespaces_of_tenant(self.header(), meant.created).await;
+            next.retired.retain(|it| !purged.contains(&it.created) || it.number > meant.number);
         }
         next
     }

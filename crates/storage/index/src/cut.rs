@@ -150,6 +150,7 @@ impl Attached {
             .into());
         }
         let (mut header, map) = self.branched(lent, lent.durable().lsn, names_used).await?;
+        header.settings = self.header().settings;
         self.retire_in(&mut header, RetiredFor::Deletion, grace)?;
         Ok((header, map))
     }
@@ -251,6 +252,11 @@ impl Index {
     /// Where branches and restores have cut its log below the end, in rising order.
     pub fn branch_points(&self) -> &[Lsn] {
         &self.header().timeline.branch_points
+    }
+
+    /// Whether its tenant was made by a version that did not list its [branch points](Index::branch_points).
+    pub fn predates_branch_points(&self) -> bool {
+        self.header().succession.named_unix_ms == 0
     }
 
     /// Whether it is a branch that has saved no log of its own.

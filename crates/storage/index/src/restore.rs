@@ -12,13 +12,13 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
 use tidewell_layer::{Layer, ObjectName, Stratum, Tile};
 use tidewell_store::{Found, Listed, Store, Tries};
-use tidewell_types::{Error, IndexState, Malformed, TenantName};
+use tidewell_types::{Error, IndexState, Lsn, Malformed, TenantName};
 
 use crate::attach::Attached;
 use crate::change::{ChangeError, check_has_tenant};
 use crate::commit::CommitError;
 use crate::errors::{Corruption, IndexError, MISSING, Required};
-use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, lay_out};
+use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, Source, lay_out};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, READS_IN_FLIGHT, copy_layer, verify_layer};
 use crate::stored::Indexes;
@@ -132,9 +132,20 @@ impl Attached {
             next.usage = Default::default();
         }
         next.marks = vec![self.fresh_mark(source.durable().lsn)];
-        next.source = None;
+        next.source = self.parent_after_restore(source);
         next.restored_from = Some(source.as_restore_source());
         Ok(next)
+    }
+
+    /// A live branch stays a branch of its parent, although it borrows nothing any more. It has no WAL in
+    /// common with that parent if `restored` was not branched from it.
+    fn parent_after_restore(&self, restored: &Header) -> Option<Source> {
+        let own =
+            self.header().source.clone().filter(|_| self.header().state == IndexState::Live)?;
+        let is_same_branch = restored.succession.id == self.header().succession.id;
+        let same =
+            restored.source.clone().filter(|it| is_same_branch && it.namespace == own.namespace);
+        same.or(Some(Source { branch_point: Lsn(0), history_from: Lsn(0), ..own }))
     }
 
     /// Copies the layers of `source` into the namespace of `header`, and writes the chunks that name them.

@@ -4,13 +4,14 @@
 //! A purge spares whole layers, so only the branch can let those entries leave the bucket. While the lender
 //! is kept they are stored anyway, and the branch copies nothing.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewell_index::{Index, lookup};
 use tidewell_layer::{Namespace, Stratum, StratumKind};
-use tidewell_types::{Error, IndexState};
+use tidewell_types::{Error, IndexState, Lsn};
 use tokio::time::sleep;
 
 use super::job::{self, FirstTurn};
@@ -22,13 +23,35 @@ use crate::state::attachment::Attachment;
 
 /// The borrowed strata that end at a cut, each with its lender. An incarnation never gains any.
 pub fn strata(index: &Index) -> impl Iterator<Item = (&Stratum, &Arc<Namespace>)> {
-    let ending_at = |&lsn| {
+    let ending_at = |lsn| {
         let mut strata = index.map().downward_from(lsn).take(2);
         strata.find(|it| it.kind() == StratumKind::Delta && it.end() == lsn)
     };
-    let cut = index.branch_points().iter().filter_map(ending_at);
+    let cut = possible_cuts(index).into_iter().filter_map(ending_at);
     cut.map(|it| (it, &it.tiles()[0].layer.object.namespace))
         .filter(|(_, lender)| *lender != index.namespace())
+}
+
+/// The index's branch points, and the positions that its list may lack: version 0.2.0 kept no list, and
+/// the horizon shortens it. If such a position ends a whole layer, that layer is copied needlessly.
+fn possible_cuts(index: &Index) -> BTreeSet<Lsn> {
+    let mut cuts = BTreeSet::from_iter(index.branch_points().iter().copied());
+    let Some(source) = &index.header().source else { return cuts };
+    if index.predates_branch_points() || source.branch_point < index.horizon() {
+        cuts.insert(source.branch_point);
+    }
+    // An ancestor's own branch point lies where its WAL follows its lender's, or at the end if it had none.
+    let mut heir = &source.namespace;
+    for stratum in index.map().iter().rev().filter(|it| it.kind() == StratumKind::Delta) {
+        let writer = &stratum.tiles()[0].layer.object.namespace;
+        if stratum.end() <= source.branch_point {
+            if writer != heir && heir != index.namespace() {
+                cuts.insert(stratum.end());
+            }
+            heir = writer;
+        }
+    }
+    cuts
 }
 
 /// The rewrite of one of the strata that this lender has written, or that any has.

@@ -1,4 +1,4 @@
-//! Finds the deleted and replaced states that a forced change can go on keeping (rule 15).
+//! Finds the id and the kept states that a forced change can go on with (rule 15).
 //!
 //! Force gives up the states of the name's last tenant, and spares its earlier tenants. The head's
 //! list may be unreadable, and lost indexes may have expired a state and deleted its objects. So the
@@ -7,30 +7,74 @@
 //! That index must not be older than the last change to the list. So a change that alters which
 //! states force would spare is committed twice, and either copy can be lost.
 
-use tidewell_store::{ReadError, Version};
+use tidewell_store::{ReadError, Store, Version};
 use tidewell_types::IndexState;
 
 use super::ChangeError;
 use crate::attach::Attached;
 use crate::commit::{CommitError, encode_checked, settle};
 use crate::errors::{IndexError, Required};
-use crate::index::{Borrower, Header, Index, Retired, Root};
+use crate::index::{Borrower, Header, Index, Retired, Root, Succession};
 use crate::keys;
 use crate::restore::{check_objects, find_newest_undamaged};
 use crate::stored::Indexes;
 
+/// What a forced restore reads. The fields are those of [`TenantChange::Restore`](super::TenantChange).
+pub(super) struct RestoreSource<'a> {
+    pub(super) store: &'a Store,
+    pub(super) header: &'a Header,
+    pub(super) named_until_unix_ms: Option<u64>,
+}
+
 impl Attached {
-    /// The states of earlier tenants that are still whole, however long it takes to tell. Those of
-    /// the last tenant go even if it seems deleted, since a lost index may have undeleted or purged it.
-    pub(super) async fn salvage_kept_states(&self) -> Vec<Retired> {
+    /// The name's newest index that is not damaged, however long it takes to tell.
+    pub(super) async fn read_newest_undamaged(&self) -> Option<Header> {
         let indexes = self.indexes();
         let read_newest = || async {
             read_root(indexes, find_newest_undamaged(indexes.store, indexes.tenant).await?).await
         };
-        let newest = self.store.retry_forever(|| unless_damaged(read_newest())).await;
-        let Some(Root { header, .. }) = newest else { return Vec::new() };
+        Some(self.store.retry_forever(|| unless_damaged(read_newest())).await?.header)
+    }
+
+    /// Which tenant the name has after a forced restore. It keeps the tenant of `last_known`, as a sound
+    /// name would. It takes the id of the source only if that is known to be this cluster's.
+    pub(super) fn succession_by_force(
+        &self,
+        last_known: Option<&Header>,
+        RestoreSource { store, header: source, named_until_unix_ms }: RestoreSource<'_>,
+    ) -> Succession {
+        let (previous, now_ms) = (self.header(), self.now_ms());
+        let era = self.store.eras().last_cluster();
+        let is_own = named_until_unix_ms.is_none()
+            || era.is_some() && era == store.eras().last_cluster()
+            || last_known.is_some_and(|known| {
+                known.succession.id == source.succession.id
+                    || source.ancestry.contains(&known.attachment())
+            });
+        // A source that is newer may show that the lost indexes gave the name to another tenant.
+        let is_outdated = |known: &Header| is_own && source.number > known.number;
+        match last_known.filter(|known| known.state == IndexState::Live && !is_outdated(known)) {
+            Some(known) => match named_until_unix_ms.filter(|_| known.would_import(source)) {
+                Some(until) => known.succession.importing(source.succession, until, now_ms),
+                None => known.succession,
+            },
+            None if is_own => Succession::after(previous, IndexState::Live, source, now_ms),
+            None => Succession {
+                id: previous.nonce().into(),
+                tokens_from_unix_ms: now_ms,
+                named_unix_ms: now_ms,
+                ..Succession::default()
+            },
+        }
+    }
+
+    /// The states of earlier tenants that are still whole, however long it takes to tell. Those of
+    /// the last tenant go even if it seems deleted, since a lost index may have undeleted or purged it.
+    pub(super) async fn salvage_kept_states(&self, last_known: Option<&Header>) -> Vec<Retired> {
+        let (indexes, Some(header)) = (self.indexes(), last_known) else { return Vec::new() };
+        let given_up = self.namespaces_of_tenant(header, header.namespace.created).await;
         let mut whole = Vec::new();
-        for state in earlier_states(&header) {
+        for &state in header.kept_states().filter(|it| !given_up.contains(&it.created)) {
             let check = || unless_damaged(is_whole(indexes, state.number));
             if self.store.retry_forever(check).await == Some(true) {
                 whole.push(state);
@@ -66,7 +110,7 @@ impl Attached {
     }
 }
 
-/// The kept states of other tenants than the name's last.
+/// The kept states in other namespaces than the name's last. They include those of all earlier tenants.
 fn earlier_states(header: &Header) -> Vec<Retired> {
     header.kept_states().filter(|it| it.created != header.namespace.created).copied().collect()
 }

@@ -1,5 +1,7 @@
 //! Branches and rewinds. The bucket checks after every write that no index names a missing object.
 
+mod resets;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
