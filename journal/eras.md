@@ -74,6 +74,5 @@ no record there. Three things had rested on "an era means an adoption":
 
 ## What remains
 
-What version 0.2.0 or an earlier one wrote keeps its plain keys, so two clusters of those versions can
-still overwrite each other's objects. The upgrade steps say so. A bucket that loses both its labels and
-its newest record of eras falls back to the era before, or to plain keys.
+What version 0.2.0 or an earlier one wrote keeps its plain keys. [New backups of it](backups-of-plain-keys.md) have
+none. A bucket that loses both its labels and its newest record of eras [is refused](bugs/a-lost-era-set-tenants-back.md).

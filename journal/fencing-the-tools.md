@@ -59,8 +59,7 @@ None of the options was timed, since they differ in safety.
 
 ## What remains
 
-One gap is known only from reading. A run that is paused just before it replaces an object can
-still spoil a later run, if the source has meanwhile returned to the very history that it had lost.
+The fence in the manifests left a gap, so [it was replaced](bugs/a-paused-backup-spoiled-a-later-run.md).
 
 The first version's forced deletion also purges a tenant whose old root was put back.
 [No key can stop it](bugs/the-first-version-purged-a-converted-tenant.md).

@@ -3,12 +3,11 @@
 mod leader_lock;
 
 use anyhow::{Result, ensure};
-use futures::future::OptionFuture;
 use serde::Serialize;
 use tidewell_controller::Storage;
 use tidewell_index::{
-    AdoptOptions, Label, LabelError, UpgradeReport, Upgraded, adopt_with, init_label, read_label,
-    upgrade_with_floors,
+    AdoptOptions, Label, LabelError, Recorded, UpgradeReport, Upgraded, adopt_with, check_eras,
+    init_label, read_label, upgrade_with_records,
 };
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::TenantName;
@@ -70,20 +69,41 @@ pub async fn run(args: Args) -> Result<()> {
         Err(error @ LabelError::Unavailable(_)) => return Err(error.into()),
         _ if args.adopt => {
             let holds_leader_lock = args.lock.is_given();
-            let options = AdoptOptions { name, given_up: &args.give_up, holds_leader_lock };
-            let adopt =
-                async |_: Option<&mut dyn Storage>| Ok(adopt_with(&store, url, options).await?);
+            let adopt = async |storage: Option<&mut dyn Storage>| {
+                let recorded = &read_records(storage).await?;
+                check_eras(&store, url, recorded, None).await?;
+                let (given_up, recorded) = (&args.give_up, Some(recorded));
+                let options = AdoptOptions { name, given_up, holds_leader_lock, recorded };
+                Ok(adopt_with(&store, url, options).await?)
+            };
             Answer { label: args.lock.hold_during(adopt).await?, is_new: true, upgraded: None }
         }
         // A mistyped prefix must not pass for an upgraded bucket that has no tenants.
         Err(error @ LabelError::Empty { .. }) if args.upgrade => return Err(error.into()),
         _ if args.upgrade => upgrade_bucket(&store, url, name, &args.lock).await?,
-        _ => {
+        found => {
+            if found.is_ok() {
+                check_eras(&store, url, &Recorded::default(), None).await?;
+            }
             let (label, is_new) = init_label(&store, url, name).await?;
             Answer { label, is_new, upgraded: None }
         }
     };
     args.format.print(&answer, answer.label.id)
+}
+
+/// What the controllers have saved of each name. It is nothing if the command was given no storage.
+async fn read_records(storage: Option<&mut dyn Storage>) -> Result<Recorded> {
+    let mut recorded = Recorded::default();
+    let Some(storage) = storage else { return Ok(recorded) };
+    for (name, record) in storage.load().await?.tenants {
+        let receipts = Vec::from_iter(record.receipt.into_iter().chain(record.untested_receipts));
+        if let Some(cluster) = record.cluster {
+            recorded.receipts.entry(cluster).or_default().insert(name.clone(), receipts);
+        }
+        recorded.floors.insert(name, record.floor.into_iter().chain(record.other_floors).collect());
+    }
+    Ok(recorded)
 }
 
 async fn upgrade_bucket(
@@ -104,11 +124,9 @@ async fn upgrade_bucket(
         bar.set_position(done as u64);
     };
     let upgrade = async |storage: Option<&mut dyn Storage>| {
-        let records = OptionFuture::from(storage.map(Storage::load)).await.transpose()?;
-        let floors = records.unwrap_or_default().tenants.into_iter().map(|(name, record)| {
-            (name, Vec::from_iter(record.floor.into_iter().chain(record.other_floors)))
-        });
-        Ok(upgrade_with_floors(store, url, name, &floors.collect(), progress).await?)
+        let recorded = read_records(storage).await?;
+        check_eras(store, url, &recorded, None).await?;
+        Ok(upgrade_with_records(store, url, name, &recorded, progress).await?)
     };
     let Upgraded { label, is_new, report } = lock.hold_during(upgrade).await?;
 
@@ -117,11 +135,11 @@ async fn upgrade_bucket(
         eprintln!("upgraded {url}: {tenants} tenants and {tombstones} deleted names");
     }
     for (tenant, why) in damaged {
-        eprintln!("{tenant} will not be served, because of its old root indexes/{tenant}: {why}");
+        eprintln!("{tenant} will not be served: {why}");
     }
     if !damaged.is_empty() {
         eprintln!(
-            "put the right roots back and run `tidewell init --upgrade` again, or give up what they \
+            "put the right roots back under indexes/ and run `tidewell init --upgrade` again, or give up what they \
              lack with `tidewell tenant restore --force` or `tidewell tenant delete --force`"
         );
     }

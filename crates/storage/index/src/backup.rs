@@ -31,7 +31,9 @@ pub use self::error::BackupError;
 use self::manifest::{Entry, Manifest};
 pub use self::manifest::{backup_url, find_eras, find_in_backup};
 use self::needed::KeptObjects;
-pub(crate) use self::provenance::{has_been_served, has_used_own_era};
+pub(crate) use self::provenance::{
+    has_been_served, has_used_own_era, is_by_adoption, read_manifest,
+};
 use self::tenant_copy::{Copied, Outcome, TenantCopy};
 pub use self::witness::{ConfirmedHead, Witness};
 use crate::index::Succession;
@@ -118,19 +120,22 @@ impl Backup<'_> {
     pub async fn run(&self) -> Result<BackupReport, BackupError> {
         let label = self.claim_destination().await?;
         let started_unix_ms = checked_unix_ms(self.to);
-        let eras = self.from.eras();
-        self.to.set_eras(eras.clone());
         let (cluster, series) = (Some(label.id), Some(label.series.unwrap_or_default()));
         let (earlier, number) = Manifest::read_with_next_number(self.to, self.to_url).await?;
+        let mut eras = self.from.eras().without_plain_keys(label.id);
+        if earlier.as_ref().is_some_and(|it| it.eras != eras) {
+            // An earlier version has begun this backup, under the keys of the source.
+            eras = self.from.eras();
+        }
+        self.to.set_eras(eras.clone());
         let earlier = Manifest { number, cluster, series, eras, ..earlier.unwrap_or_default() };
         let abandoned_uploads = self.to.list_uploads(None, keys::OBJECTS, Tries::Few).await;
 
         let mut manifest = Manifest { started_unix_ms, ..earlier.clone() };
-        let kept = KeptObjects::new(self.to, self.to_url, &earlier);
+        let kept = KeptObjects::new(self.to, &earlier);
         let mut report = self.copy_tenants(&kept, &mut manifest).await?;
         let stale = report.failed.keys().filter(|name| earlier.entries.contains_key(*name));
         manifest.stale = stale.map(|name| (name.clone(), earlier.copied_unix_ms(name))).collect();
-        manifest.number = kept.next_number();
         report.replaced.extend(manifest.replaced.iter().map(|(tenant, entry)| ReplacedTenant {
             tenant: tenant.clone(),
             durable_lsn: entry.durable,

@@ -32,8 +32,10 @@ mod label;
 mod layer_copy;
 mod ledger;
 mod lookup;
+mod lost_era;
 mod name_key;
 mod ownership;
+mod recorded;
 mod restore;
 mod revocations;
 mod scrub;
@@ -70,8 +72,10 @@ pub use label::{
 };
 pub use ledger::{Names, NewObject};
 pub use lookup::{Lookup, lookup};
+pub use lost_era::check_eras;
 pub use name_key::list_names;
 pub use ownership::{HeadChecker, Ownership};
+pub use recorded::{Receipts, Recorded};
 pub use restore::{check_restorable, find_newest_undamaged, verify_layers};
 pub use revocations::{
     StoredRevocation, list_revocations, read_revocation, remove_revocation, write_revocation,
@@ -80,5 +84,5 @@ pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup}
 pub use scrub_label::scrub_with_label;
 pub use stored::{read_head, read_index, read_index_at, read_index_keeping, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept, needs_purge};
-pub use upgrade::{OldNote, UpgradeReport, Upgraded, upgrade, upgrade_with_floors};
+pub use upgrade::{OldNote, UpgradeReport, Upgraded, upgrade, upgrade_with_records};
 pub use upload::{MOST_INLINE_BYTES, Upload, UploadError, Uploaded};

@@ -4,7 +4,9 @@ use tidewell_store::Store;
 
 use crate::backup::{BackupError, has_been_served, has_used_own_era};
 use crate::keys;
-use crate::label::{LABELS, LabelError, has_keys, read_label};
+use crate::label::{ERAS, LABELS, LabelError, has_keys, read_label};
+use crate::lost_era::check_eras;
+use crate::recorded::Recorded;
 use crate::scrub::{Finding, ScrubOptions, ScrubReport, scrub, scrub_backup};
 
 /// Audits the label at `url`, and the rest as a backup if an adoption would take it for one.
@@ -33,6 +35,13 @@ pub async fn scrub_with_label(
         true => scrub_backup(store, url, options, progress).await?,
         false => scrub(store, options, progress).await?,
     };
+    match check_eras(store, url, &Recorded::default(), options.tenant.as_ref()).await {
+        Err(why @ LabelError::LostEra { .. }) => {
+            report.damaged.push(Finding { key: ERAS.to_owned(), why: why.to_string() });
+            report.damaged.sort();
+        }
+        checked => checked?,
+    }
     let (findings, why) = match label {
         Ok(label) if label.is_backup == is_backup => return Ok(report),
         Ok(_) => (

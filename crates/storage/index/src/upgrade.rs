@@ -37,12 +37,15 @@ use crate::label::{
     Label, LabelError, Relabelling, ensure_label, has_keys, read_label, read_old_label,
 };
 use crate::name_key::list_names;
+use crate::recorded::{Recorded, mark_rollbacks};
 use crate::stored::Indexes;
 
 /// Enough to keep all connections to the store busy.
 const NAMES_IN_FLIGHT: usize = 1024;
 
 const BEHIND_A_MARKER: Malformed = Malformed("a floor marker shows that it has been rolled back");
+const BEHIND_A_RECEIPT: Malformed =
+    Malformed("a receipt in the controllers' records shows that its newest index is lost");
 const BEHIND_AN_OBJECT: Malformed =
     Malformed("an object of a later generation shows that it has been rolled back");
 
@@ -53,7 +56,7 @@ pub struct UpgradeReport {
     pub tenants: usize,
     /// How many deleted names it converted.
     pub tombstones: usize,
-    /// The names that will not be served, each with what is wrong with its root.
+    /// The names that will not be served, each with what is wrong with its root or its head.
     pub damaged: BTreeMap<TenantName, &'static str>,
 }
 
@@ -78,20 +81,22 @@ pub async fn upgrade(
     cluster_name: Option<&str>,
     progress: impl Fn(usize, usize),
 ) -> Result<Upgraded, LabelError> {
-    upgrade_with_floors(store, url, cluster_name, &BTreeMap::new(), progress).await
+    upgrade_with_records(store, url, cluster_name, &Recorded::default(), progress).await
 }
 
-/// As [`upgrade`], but also tests each root against the `floors` in the old controller's records. They
-/// show a rollback that has taken the markers with it. A floor is a generation, a sequence number, and
-/// perhaps an origin.
-pub async fn upgrade_with_floors(
+/// As [`upgrade`], but also tests each root against the floors in the old controller's records. They
+/// show a rollback that has taken the markers with it. If it replaces a lost label, it tests each head
+/// against their receipts.
+pub async fn upgrade_with_records(
     store: &Store,
     url: &str,
     cluster_name: Option<&str>,
-    floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
+    recorded: &Recorded,
     progress: impl Fn(usize, usize),
 ) -> Result<Upgraded, LabelError> {
-    let is_relabelled = Box::pin(replace_lost_label(store, url)).await?;
+    let mut report = UpgradeReport::default();
+    let is_relabelled = Box::pin(replace_lost_label(store, url, recorded, &mut report)).await?;
+    let floors = &recorded.floors;
     let are_foreign = are_of_another_bucket(store, floors).await?;
     let old_cluster_name = match read_label(store, url).await {
         Ok(label) => label.check_url(url).map(|()| None)?,
@@ -99,6 +104,7 @@ pub async fn upgrade_with_floors(
             return Err(LabelError::OtherRecords { url });
         }
         Err(LabelError::Empty { .. } | LabelError::Unlabelled { .. }) => {
+            Box::pin(keep_rollbacks(store, recorded, &mut report)).await?;
             read_old_label(store, "name").await?
         }
         Err(error) => return Err(error),
@@ -114,7 +120,6 @@ pub async fn upgrade_with_floors(
     };
     let mut outcomes = stream::iter(names).map(upgrade_one).buffer_unordered(NAMES_IN_FLIGHT);
 
-    let mut report = UpgradeReport::default();
     let mut done = 0;
     while let Some((tenant, outcome)) = outcomes.try_next().await? {
         match outcome {
@@ -133,7 +138,12 @@ pub async fn upgrade_with_floors(
 
 /// Labels a cluster that has lost its label, and still has the manifests or even the label of a
 /// backup. Returns whether it has written a label.
-async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError> {
+async fn replace_lost_label(
+    store: &Store,
+    url: &str,
+    recorded: &Recorded,
+    report: &mut UpgradeReport,
+) -> Result<bool, LabelError> {
     if !has_keys(store, keys::MANIFESTS).await? {
         return Ok(false);
     }
@@ -146,7 +156,19 @@ async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError
     if !has_been_served(store, url).await? {
         refusal?;
     }
+    keep_rollbacks(store, recorded, report).await?;
     relabelling.finish(None).await.map(|_| true)
+}
+
+/// Has the bucket say which heads have gone back, before a new id voids the receipts that show it.
+async fn keep_rollbacks(
+    store: &Store,
+    recorded: &Recorded,
+    report: &mut UpgradeReport,
+) -> Result<(), LabelError> {
+    let marked = mark_rollbacks(store, &recorded.binding_receipts(store, None).await?).await?;
+    report.damaged.extend(marked.into_iter().map(|tenant| (tenant, BEHIND_A_RECEIPT.0)));
+    Ok(())
 }
 
 /// Every name, and whether it has an index, which may be a former cluster's. A name whose root is lost

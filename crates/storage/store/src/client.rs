@@ -118,7 +118,7 @@ impl Store {
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         });
-        Store(shared, Arc::new(EraBucket { whole: bucket, eras: Default::default() }))
+        Store(shared, Arc::new(EraBucket::new(bucket, Eras::default())))
     }
 
     /// Adds the `store_*` metrics.
@@ -208,10 +208,13 @@ impl Store {
 
     /// The same bucket, within the same limits, as a cluster with other eras sees it.
     pub fn with_eras(&self, eras: Eras) -> Store {
-        Store(
-            self.0.clone(),
-            Arc::new(EraBucket { whole: self.1.whole.clone(), eras: eras.into() }),
-        )
+        Store(self.0.clone(), Arc::new(EraBucket::new(self.1.whole.clone(), eras)))
+    }
+
+    /// The same bucket with the keys of all clusters, as they are stored.
+    pub fn with_stored_keys(&self) -> Store {
+        let bucket = EraBucket::new(self.1.whole.clone(), Eras::default());
+        Store(self.0.clone(), Arc::new(EraBucket { lists_stored_keys: true, ..bucket }))
     }
 
     /// Waits until a copy to this store may hold `bytes`. One that needs all the memory runs alone.

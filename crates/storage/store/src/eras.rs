@@ -49,6 +49,17 @@ impl Eras {
         self.0.last()?.cluster
     }
 
+    /// The same eras for a backup, in which the keys that have no id end in that of `cluster`. So the
+    /// backup has none of the keys of a cluster that version 0.2.0 made.
+    #[must_use]
+    pub fn without_plain_keys(mut self, cluster: ClusterId) -> Eras {
+        if self.0.first().is_none_or(|era| era.first > Generation(0)) {
+            self.0.insert(0, Era { first: Generation(0), cluster: None, restored_unix_ms: 0 });
+        }
+        self.0.iter_mut().for_each(|era| _ = era.cluster.get_or_insert(cluster));
+        self
+    }
+
     /// The key under which the bucket holds the object of this plain key.
     pub fn stored_key<'a>(&self, key: &'a str) -> Cow<'a, str> {
         let writer = || {
@@ -96,9 +107,15 @@ fn generation_in(key: &str) -> Option<Generation> {
 pub(crate) struct EraBucket {
     pub(crate) whole: Arc<dyn Bucket>,
     pub(crate) eras: RwLock<Eras>,
+    /// Whether a listing of objects gives every key as it is stored.
+    pub(crate) lists_stored_keys: bool,
 }
 
 impl EraBucket {
+    pub(crate) fn new(whole: Arc<dyn Bucket>, eras: Eras) -> EraBucket {
+        EraBucket { whole, eras: eras.into(), lists_stored_keys: false }
+    }
+
     fn stored_key<'a>(&self, key: &'a str) -> Cow<'a, str> {
         self.eras.read().stored_key(key)
     }
@@ -160,6 +177,9 @@ impl Bucket for EraBucket {
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
         let after = after.map(|key| self.stored_key(key));
         let (page, next) = self.whole.list(prefix, after.as_deref(), token, most_keys).await?;
+        if self.lists_stored_keys {
+            return Ok((page, next));
+        }
         let eras = self.eras.read();
         let own = |it: Listed| Some(Listed { key: eras.plain_key(it.key)?, ..it });
         Ok((page.into_iter().filter_map(own).collect(), next))

@@ -343,6 +343,50 @@ async fn an_upgrade_with_another_clusters_records_condemns_no_sound_tenant() {
 }
 
 #[tokio::test]
+async fn an_upgrade_refuses_the_first_versions_records_of_another_cluster() {
+    let fixture = Fixture::unpack("plain-roots").await;
+    let (_store, shell) = fixture.start_store().await;
+    let etcd = tidewell_local::Etcd::launch(fixture.scratch.path(), 1).await.unwrap();
+    let record = json!({
+        "life": {"attached": 1}, "server": 0, "generation": 9, "seen": 9, "floor": [9, 4],
+        "pin": null, "former": [], "purges": 0,
+    });
+    let [key, value] =
+        ["/other/tenants/layered", &record.to_string()].map(|it| BASE64_STANDARD.encode(it));
+    let put = http().post(etcd.urls() + "/v3/kv/put").json(&json!({"key": key, "value": value}));
+    assert_eq!(put.send().await.unwrap().status(), 200);
+    let upgrade = format!("init --upgrade {STORE} --etcd {}", etcd.urls());
+    let refused = shell.run(&format!("{upgrade} --etcd-prefix /other"), b"").await;
+    assert!(String::from_utf8(refused.stderr).unwrap().contains("records are not those"));
+    let answer = shell.json(&upgrade).await;
+    assert!(answer["upgraded"]["damaged"].get("layered").is_none(), "{answer}");
+}
+
+#[tokio::test]
+async fn init_reads_the_records_before_it_replaces_the_id_of_a_bucket_that_has_lost_something() {
+    let fixture = Fixture::unpack("0.3.0-adopted").await;
+    let (_store, shell) = fixture.start_store().await;
+    let bucket = S3Bucket::open("s3://tidewell", shell.0.clone(), 1).unwrap();
+    let keep_oldest = async |prefix, count| {
+        let (mut listed, _) = bucket.list(prefix, None, None, None).await.unwrap();
+        listed.truncate(listed.len() - count);
+        bucket.delete(&Vec::from_iter(listed.into_iter().map(|it| it.key))).await.unwrap();
+    };
+    let flags = format!("{STORE} --dir {}", fixture.data().join("controller").display());
+    keep_oldest("index/latecomer/", 2).await;
+    shell.text(&format!("init --adopt {flags}")).await;
+    let damaged = shell.run(&format!("scrub {STORE} --tenant latecomer"), b"").await;
+    assert!(String::from_utf8(damaged.stdout).unwrap().contains("history was lost"));
+
+    keep_oldest("label/", 0).await;
+    keep_oldest("eras/", 0).await;
+    for verb in ["--adopt", "--upgrade"] {
+        let refused = shell.run(&format!("init {verb} {flags}"), b"").await;
+        assert!(String::from_utf8(refused.stderr).unwrap().contains("under eras/ are lost"));
+    }
+}
+
+#[tokio::test]
 async fn init_leaves_the_records_to_the_owner_of_their_directory() {
     let fixture = Fixture::unpack("numbered-indexes").await;
     let (_store, shell) = fixture.start_emulator("vault", "vault").await;

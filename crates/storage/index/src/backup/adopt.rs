@@ -20,7 +20,10 @@ use tidewell_types::{Generation, Incarnation, IndexState, Malformed, Nonce, Tena
 
 use super::carry_over::carry_heads_over;
 use super::manifest::{Entry, Manifest};
-use super::provenance::{check_copied_heads, find_servers_head, has_been_served, has_used_own_era};
+use super::provenance::{
+    check_copied_heads, check_tenants_are_visible, find_servers_head, has_been_served,
+    has_used_own_era,
+};
 use super::{BackupError, checked_unix_ms};
 use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
@@ -28,6 +31,7 @@ use crate::index::{Borrower, Header, Root};
 use crate::keys;
 use crate::label::{self, Label, LabelError, Relabelling, has_keys};
 use crate::name_key::list_names_by_any_key;
+use crate::recorded::{Receipts, Recorded};
 use crate::stored::Indexes;
 
 pub(super) const NAMES_IN_FLIGHT: usize = 128;
@@ -43,6 +47,8 @@ pub struct AdoptOptions<'a> {
     pub given_up: &'a [TenantName],
     /// Whether the caller keeps the controllers of the bucket's cluster from leading.
     pub holds_leader_lock: bool,
+    /// Their records. A name whose head has gone back from a receipt in them stays corrupt.
+    pub recorded: Option<&'a Recorded>,
 }
 
 /// Gives the bucket at `url` to a new cluster. If the bucket is a backup, that cluster has the
@@ -55,7 +61,7 @@ pub async fn adopt(store: &Store, url: &str, name: Option<&str>) -> Result<Label
 pub async fn adopt_with(
     store: &Store,
     url: &str,
-    AdoptOptions { name, given_up, holds_leader_lock }: AdoptOptions<'_>,
+    AdoptOptions { name, given_up, holds_leader_lock, recorded }: AdoptOptions<'_>,
 ) -> Result<Label, BackupError> {
     let mut relabelling = Relabelling::begin(store, url).await?;
     // An idle cluster writes nothing, so only the lock can show that this bucket's has stopped.
@@ -86,10 +92,16 @@ pub async fn adopt_with(
     let (next, names) = if is_backup {
         Box::pin(apply_manifest(store, url, given_up, &mut relabelling)).await?
     } else {
+        check_tenants_are_visible(store, url).await?;
         if has_manifests {
             check_copied_heads(store, url).await?;
         }
-        Box::pin(carry_heads_over(store, &mut relabelling)).await?
+        let labelled = relabelling.former.as_ref().ok().filter(|it| !it.is_backup).map(|it| it.id);
+        let receipts = match recorded {
+            Some(recorded) => recorded.binding_receipts(store, labelled).await?,
+            None => Receipts::new(),
+        };
+        Box::pin(carry_heads_over(store, &receipts, &mut relabelling)).await?
     };
     relabelling.begin_era(&next).await?;
     let write_key = |tenant: TenantName| async move {
@@ -280,6 +292,8 @@ impl<'a> Adoption<'a> {
             usage: copied.usage,
             ..base.attached(generation, Nonce(store.nonce())).with_tenant_of(&copied)
         };
+        // The expiry may have been lifted or put off since the backup.
+        header.settings.expires_unix_ms = None;
         if header.state == IndexState::Tombstone {
             // The former cluster may have had a tenant of this name until now.
             header.succession.deleted_unix_ms = next.restored_unix_ms();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{Store, Tries};
-use tidewell_types::{Generation, IndexState, Nonce, TenantName};
+use tidewell_types::{Generation, IndexState, Nonce, Receipt, TenantName};
 
 use super::BackupError;
 use super::adopt::{NAMES_IN_FLIGHT, create_first_root, create_root, generation_above};
@@ -13,41 +13,54 @@ use crate::index::{Header, Root};
 use crate::label::Relabelling;
 use crate::lookup::Examined;
 use crate::name_key::list_names_by_any_key;
+use crate::recorded::Receipts;
 use crate::stored::{Head, Indexes};
 
 /// Takes steps 1 and 2 of an adoption. Returns the bucket as the new cluster sees it, and its names.
 pub(super) async fn carry_heads_over(
     store: &Store,
+    receipts: &Receipts,
     relabelling: &mut Relabelling<'_>,
 ) -> Result<(Store, BTreeSet<TenantName>), BackupError> {
+    let receipts_of = |tenant: &TenantName| receipts.get(tenant).map_or(&[][..], Vec::as_slice);
+    let list_names = async || {
+        let mut names = list_names_by_any_key(store).await?;
+        names.extend(receipts.keys().cloned());
+        Ok::<_, BackupError>(names)
+    };
     // A bucket that is refused stays unclaimed, so that its cluster can go on.
     let reach = |tenant: TenantName| async move {
         let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
-        let (base, newest_object) = (read_base(indexes).await?, indexes.newest_object().await?);
+        let base = read_base(indexes, receipts_of(&tenant)).await?;
+        let newest_object = indexes.newest_object().await?;
         let head = base.map(|it| it.header.generation.max(generation_above(it.header.number)));
         Ok::<_, BackupError>(head.max(newest_object))
     };
-    let reached = stream::iter(list_names_by_any_key(store).await?).map(reach);
+    let reached = stream::iter(list_names().await?).map(reach);
     let reached: Vec<_> = reached.buffer_unordered(NAMES_IN_FLIGHT).try_collect().await?;
     store.probe().await?;
     relabelling.claim(false).await?;
 
-    let highest = reached.into_iter().flatten().max().unwrap_or_default();
+    let lost = receipts.values().flatten().map(|it| it.generation.max(generation_above(it.number)));
+    let highest = reached.into_iter().flatten().chain(lost).max().unwrap_or_default();
     let next = &relabelling.next_era(store, highest, store.restored_unix_ms());
     let carry = |tenant: TenantName| async move {
         let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
-        let Some(base) = fence(indexes).await? else { return Ok(None) };
+        let Some(base) = fence(indexes, receipts_of(&tenant)).await? else { return Ok(None) };
         create_first_root(next, &continued(base, Indexes { store: next, ..indexes })).await?;
         Ok::<_, BackupError>(Some(tenant))
     };
-    let carried = stream::iter(list_names_by_any_key(store).await?).map(carry);
+    let carried = stream::iter(list_names().await?).map(carry);
     let carried: Vec<_> = carried.buffer_unordered(NAMES_IN_FLIGHT).try_collect().await?;
     Ok((next.clone(), carried.into_iter().flatten().collect()))
 }
 
 /// The head, which is marked as damaged if the name is corrupt. `None` if there is nothing to continue.
-async fn read_base(indexes: Indexes<'_>) -> Result<Option<Root>, BackupError> {
-    let Examined { head, corruption } = Box::pin(indexes.examine(&[])).await?;
+async fn read_base(
+    indexes: Indexes<'_>,
+    receipts: &[Receipt],
+) -> Result<Option<Root>, BackupError> {
+    let Examined { head, corruption } = Box::pin(indexes.examine(receipts)).await?;
     let mut root = match head {
         Some(Head { root: Ok(root), .. }) => root,
         Some(Head { root: Err(later), .. }) if !later.is_damage() => return Err(later.into()),
@@ -63,9 +76,9 @@ async fn read_base(indexes: Indexes<'_>) -> Result<Option<Root>, BackupError> {
 
 /// Attaches the name in the former era (rule 5), and returns its last index there. A server that was
 /// left running would otherwise go on reporting commits which the new cluster never sees.
-async fn fence(indexes: Indexes<'_>) -> Result<Option<Root>, BackupError> {
+async fn fence(indexes: Indexes<'_>, receipts: &[Receipt]) -> Result<Option<Root>, BackupError> {
     loop {
-        let mut root = match read_base(indexes).await? {
+        let mut root = match read_base(indexes, receipts).await? {
             Some(root) if root.header.state != IndexState::Damaged => root,
             // No server commits to such a name.
             base => return Ok(base),

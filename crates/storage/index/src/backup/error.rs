@@ -31,6 +31,11 @@ pub enum BackupError {
     )]
     Mixed { url: String, tenant: TenantName },
     #[error(
+        "the tenants in {url} are not of the cluster that its keys under eras/ describe, so the new \
+         cluster would have none; copy the backup to an empty prefix, and adopt it there"
+    )]
+    OtherEras { url: String },
+    #[error(
         "the newest {tenant} in the backup is empty, and an earlier tenant of that name is not; \
          restore from {}",
         kept.join(" or ")

@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use tidewell_layer::{Layer, Stratum, checksum};
-use tidewell_store::{Store, Tries};
+use tidewell_store::{Found, MOST_INDEX_BYTES, Operation, ReadError, Store, Tries};
 use tidewell_types::{Generation, Malformed, Nonce, TenantName};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,11 +12,16 @@ use super::manifest::{Entry, Manifest};
 use super::{BackupError, TENANTS_IN_FLIGHT};
 use crate::errors::{Corruption, IndexError, WRONG_CHECKSUM};
 use crate::index::{ChunkRef, Header, Index, decode_chunk, decode_root};
+use crate::label::request;
 use crate::stored::{Indexes, USUAL_INDEX_BYTES};
 
 const KEY_USED_AGAIN: Malformed = Malformed(
     "an earlier copy needs other bytes under this key, so the bucket has gone back; keep this \
      backup to restore from, and make new ones elsewhere",
+);
+const KEY_LEFT_OVER: Malformed = Malformed(
+    "the backup has other bytes under this key, so it is damaged there or the bucket has gone back; \
+     delete it from the backup while no run is under way, or make new backups elsewhere",
 );
 
 /// An object that an index needs.
@@ -96,18 +101,15 @@ impl<'a> Needed<'a> {
 /// cannot protect them. The indexes are read only once a run is about to replace an object.
 pub(super) struct KeptObjects<'a> {
     store: &'a Store,
-    url: &'a str,
-    /// The newest one, with the first free number and the run's series.
+    /// The newest one, with the run's series.
     manifest: &'a Manifest,
-    /// Set once that number has been taken.
-    fence: OnceCell<()>,
     /// The fingerprint of each object, by the hash of its key.
     fingerprints: OnceCell<HashMap<u64, u64>>,
 }
 
 impl<'a> KeptObjects<'a> {
-    pub(super) fn new(store: &'a Store, url: &'a str, manifest: &'a Manifest) -> Self {
-        KeptObjects { store, url, manifest, fence: OnceCell::new(), fingerprints: OnceCell::new() }
+    pub(super) fn new(store: &'a Store, manifest: &'a Manifest) -> Self {
+        KeptObjects { store, manifest, fingerprints: OnceCell::new() }
     }
 
     /// The series of the backup on which the run began.
@@ -115,32 +117,33 @@ impl<'a> KeptObjects<'a> {
         self.manifest.series.unwrap_or_default()
     }
 
-    /// The number for the run's manifest.
-    pub(super) fn next_number(&self) -> u64 {
-        self.manifest.number + u64::from(self.fence.initialized())
-    }
-
-    /// Fails if a copy needs another object than `new` under `key`. If no copy needs the key, a run
-    /// that is still under way may, so all such runs are kept from finishing.
-    pub(super) async fn prepare_replacement(
+    /// Fails unless `new` may replace the other bytes that are stored under `key`. A PUT can land at any
+    /// time, so it must only ever replace bytes that no run, earlier or later, can accept for a copy.
+    pub(super) async fn check_replacement(
         &self,
         key: &str,
         new: Needed<'_>,
     ) -> Result<(), BackupError> {
         let fingerprints = self.fingerprints.get_or_try_init(|| Box::pin(self.read())).await?;
-        match fingerprints.get(&xxh3_64(key.as_bytes())) {
-            Some(&kept) if kept != new.fingerprint() => {
-                Err(Corruption { key: key.to_owned(), why: KEY_USED_AGAIN }.into())
-            }
-            Some(_) => Ok(()),
-            None => self.fence.get_or_try_init(|| Box::pin(self.take_number())).await.copied(),
-        }
+        let why = match fingerprints.get(&xxh3_64(key.as_bytes())) {
+            Some(&kept) if kept == new.fingerprint() => return Ok(()),
+            Some(_) => KEY_USED_AGAIN,
+            None if self.is_unreadable(key, new).await? => return Ok(()),
+            None => KEY_LEFT_OVER,
+        };
+        Err(Corruption { key: key.to_owned(), why }.into())
     }
 
-    /// Takes the number that other runs are to write, by a manifest that readers pass over.
-    async fn take_number(&self) -> Result<(), BackupError> {
-        let fence = Manifest { series: Some(Nonce(self.store.nonce())), ..self.manifest.clone() };
-        fence.create(self.store, self.url, self.series()).await
+    /// Whether the stored object fails its own checksum. Only an index or a chunk has one.
+    async fn is_unreadable(&self, key: &str, new: Needed<'_>) -> Result<bool, ReadError> {
+        let decode: fn(&[u8]) -> Result<(), Malformed> = match new {
+            Needed::Layer(layer) if !layer.is_inline() => return Ok(false),
+            Needed::Chunk(_) => |body| decode_chunk(body).map(drop),
+            Needed::Head(_) | Needed::Layer(_) => |body| decode_root(body).map(drop),
+        };
+        let _memory = self.store.reserve_for_copy(new.bytes()).await;
+        let found = self.store.get_decoded(request(Operation::Get, key), MOST_INDEX_BYTES, decode);
+        Ok(!matches!(found.await?, Found::Whole(..)))
     }
 
     async fn read(&self) -> Result<HashMap<u64, u64>, IndexError> {

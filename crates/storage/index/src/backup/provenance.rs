@@ -16,7 +16,8 @@ use super::announcement::read_announced;
 use super::manifest::{Entry, Manifest};
 use crate::errors::IndexError;
 use crate::index::{Header, first_number_after_loss};
-use crate::label::{Label, LabelError, find_label, read_backup_series};
+use crate::keys;
+use crate::label::{Label, LabelError, find_label, has_keys, read_backup_series};
 use crate::name_key::{list_names, list_names_by_any_key};
 use crate::restore::check_objects;
 use crate::stored::Indexes;
@@ -31,6 +32,10 @@ pub(crate) async fn has_used_own_era(store: &Store, url: &str) -> Result<bool, R
     if read_manifest(store, url).await?.eras.last_cluster() == Some(own) {
         return Ok(false);
     }
+    has_any_head(store).await
+}
+
+async fn has_any_head(store: &Store) -> Result<bool, ReadError> {
     let has_head = |tenant: TenantName| async move {
         Ok(Indexes { store, tenant: &tenant, tries: Tries::Many }.list_head().await?.is_some())
     };
@@ -108,6 +113,17 @@ pub(super) async fn find_servers_head(
     Ok(found.into_iter().flatten().next())
 }
 
+/// Fails if the bucket's last era has no head, although the bucket holds tenants. They have then been
+/// copied into a prefix that has the eras of another cluster, and the new one would see none of them.
+pub(super) async fn check_tenants_are_visible(store: &Store, url: &str) -> Result<(), BackupError> {
+    if has_keys(store, keys::NAMES).await? || has_any_head(store).await? {
+        return Ok(());
+    }
+    let has_tenants = has_keys(&store.with_stored_keys(), keys::INDEXES).await?
+        || Manifest::read(store, url).await?.is_some_and(|it| !it.entries.is_empty());
+    if has_tenants { Err(BackupError::OtherEras { url: url.to_owned() }) } else { Ok(()) }
+}
+
 /// Fails unless a cluster's bucket may keep the heads that have come from a backup. Each must be
 /// whole, and no deleted tenant's. If no head is newer than the backup, that is the better source.
 pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
@@ -153,7 +169,7 @@ pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), B
 }
 
 /// The newest manifest. It is empty if that is missing or damaged.
-pub(super) async fn read_manifest(store: &Store, url: &str) -> Result<Manifest, ReadError> {
+pub(crate) async fn read_manifest(store: &Store, url: &str) -> Result<Manifest, ReadError> {
     match Manifest::read(store, url).await {
         Err(BackupError::Index(IndexError::Unavailable(why))) => Err(why),
         manifest => Ok(manifest.ok().flatten().unwrap_or_default()),
@@ -173,7 +189,7 @@ fn is_unannounced(
     manifest.cluster.is_some() && Some(&head.generation) > recorded
 }
 
-fn is_by_adoption(header: &Header) -> bool {
+pub(crate) fn is_by_adoption(header: &Header) -> bool {
     header.is_released
         && header.is_attach_index()
         && header.number >= first_number_after_loss(header.generation)

@@ -19,7 +19,7 @@ use tidewell_types::{Error, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
 use super::announcement::{announce, highest_of_each};
-use super::lineage::Lineage;
+use super::lineage::is_another_tenant;
 use super::manifest::Entry;
 use super::needed::{KeptObjects, Needed};
 use super::{Backup, BackupError};
@@ -114,8 +114,7 @@ impl<'a> TenantCopy<'a> {
             return Some(false);
         }
         let copy = self.earlier?.read_root(self.to).await.ok().map(|root| root.header);
-        let lineage = Lineage::read(self.from, &header, copy.as_ref()).await.ok()?;
-        lineage.are_unrelated(&header, copy.as_ref(), earlier.generation)
+        is_another_tenant(self.from, &header, copy, earlier).await.ok()?
     }
 
     /// Returns `None` if the name has no tenant.
@@ -234,7 +233,7 @@ impl<'a> TenantCopy<'a> {
                 {
                     return Ok(key.clone());
                 }
-                self.kept.prepare_replacement(key, *needed).await?;
+                self.kept.check_replacement(key, *needed).await?;
                 condition = Condition::Matches(version.clone());
             }
             if self.copy(key, *needed, &condition).await? || self.is_stored(key, *needed).await {

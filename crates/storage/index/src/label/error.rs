@@ -28,8 +28,8 @@ pub enum LabelError {
     )]
     Overtaken { url: String },
     #[error(
-        "none of the tenants in the controllers' records was created in {url}; correct --store, \
-         --dir or --etcd, or remove the records if the bucket has been set back to before them all"
+        "the controllers' records are not those of the tenants in {url}; correct --store, --dir or \
+         --etcd, or remove the records to accept the bucket as it is"
     )]
     OtherRecords { url: String },
     #[error("{url} was labelled by a later version of Tidewell; run that version")]
@@ -45,6 +45,12 @@ pub enum LabelError {
          indexes are this cluster's"
     )]
     DamagedEras { key: String, why: Malformed },
+    #[error(
+        "the cluster {cluster} has committed in {url}, but its label and its record under eras/ are \
+         lost, and without them every tenant would go back; put either back, or adopt a backup in an \
+         empty prefix"
+    )]
+    LostEra { url: String, cluster: ClusterId },
     #[error("an adoption of {url} has begun; finish it with `tidewell init --adopt --store {url}`")]
     Claimed { url: String },
     #[error(

@@ -11,9 +11,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{Condition, Failure, Operation, ReadError, Store, Tries};
 use tidewell_types::{Generation, IndexState, TenantName};
 
+use super::frozen_root::read_old_root;
 use super::old_root::OldRoot;
 use super::put;
 use crate::label::{LABELS, LabelError, has_keys};
+use crate::name_key::list_names;
 use crate::stored::Indexes;
 
 pub(super) const FLOORS: &str = "floors/";
@@ -75,8 +77,9 @@ pub(super) async fn restore_markers(
     Ok(())
 }
 
-/// Whether the recorded floors have origins, and the bucket has none of them. An *origin* is a random
-/// number that a name got with its first root, and that no rollback of that name changes.
+/// Whether the records are evidently another bucket's. If their floors have origins, the bucket has none
+/// of those. An *origin* is a random number that a name got with its first root, and that no rollback of
+/// that name changes.
 pub(super) async fn are_of_another_bucket(
     store: &Store,
     floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
@@ -84,10 +87,36 @@ pub(super) async fn are_of_another_bucket(
     let origins = Vec::from_iter(floors.iter().flat_map(|(tenant, floors)| {
         floors.iter().filter_map(move |floor| Some((tenant, *floor.get(2)?)))
     }));
+    if origins.is_empty() {
+        return condemn_strangers(store, floors).await;
+    }
     let checks = stream::iter(&origins)
         .map(|&(tenant, origin)| has_origin(Indexes { store, tenant, tries: Tries::Many }, origin));
-    let has_any = checks.buffered(READS_IN_FLIGHT).try_any(std::future::ready).await?;
-    Ok(!origins.is_empty() && !has_any)
+    Ok(!checks.buffered(READS_IN_FLIGHT).try_any(std::future::ready).await?)
+}
+
+/// Whether floors without origins would make a name corrupt, although the records do not know every
+/// name of the bucket. No record is ever removed, so the bucket's own records know them all.
+async fn condemn_strangers(
+    store: &Store,
+    floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
+) -> Result<bool, ReadError> {
+    let markers = floors.iter().flat_map(|(tenant, floors)| {
+        floors.iter().filter_map(move |floor| match floor[..] {
+            [generation @ (1..), sequence] => {
+                Some((tenant, Marker { generation: Generation(generation), sequence }))
+            }
+            _ => None,
+        })
+    });
+    let checks = Vec::from_iter(markers.map(|(tenant, marker)| async move {
+        let old = read_old_root(Indexes { store, tenant, tries: Tries::Many }).await?;
+        Ok(old.is_none_or(|old| !marker.is_explained_by(&old)))
+    }));
+    if checks.is_empty() || list_names(store).await?.iter().all(|it| floors.contains_key(it)) {
+        return Ok(false);
+    }
+    stream::iter(checks).buffered(READS_IN_FLIGHT).try_any(std::future::ready).await
 }
 
 fn conversion_key(tenant: &TenantName, step: &str) -> String {

@@ -183,6 +183,48 @@ async fn tokens_of_0_2_0_read_only_their_own_tenants_in_an_adopted_cluster() {
     try_tokens("0.2.0-adopted").await;
 }
 
+#[tokio::test]
+async fn a_directory_of_0_3_0_opens_with_its_branches_and_kept_states() {
+    open_and_go_on("0.3.0").await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_0_3_0_adopted_opens_with_its_branches_and_kept_states() {
+    open_and_go_on("0.3.0-adopted").await;
+}
+
+#[tokio::test]
+async fn records_of_0_3_0_are_read_from_etcd() {
+    open_on_etcd("0.3.0").await;
+}
+
+#[tokio::test]
+async fn a_backup_with_two_eras_is_restored_from_and_brought_up_to_date() {
+    restore_and_back_up("0.3.0-adopted").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_0_3_0_is_adopted() {
+    adopt_backup("0.3.0").await;
+}
+
+#[tokio::test]
+async fn tokens_of_0_3_0_read_only_their_own_tenants() {
+    try_tokens("0.3.0").await;
+}
+
+/// `orphan` was made in the middle of the only layer of `purged`.
+#[tokio::test]
+async fn a_branch_of_0_2_0_lets_go_of_the_layer_that_holds_its_purged_parents_later_wal() {
+    let fixture = Fixture::unpack("0.2.0").await;
+    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 3", &[]).await;
+    let borrows = async || up.shell.text("tenant layers orphan --json").await.contains("/purged/");
+    assert!(borrows().await);
+    up.shell.text("tenant compact orphan").await;
+    assert!(!borrows().await);
+    fixture.assert_same_history(&up).await;
+}
+
 /// Both clusters have gone on with `layered` since the adoption, and each has its own `latecomer`.
 #[tokio::test]
 async fn a_cluster_that_0_2_0_adopted_is_unharmed_by_a_later_backup_of_the_former_one() {

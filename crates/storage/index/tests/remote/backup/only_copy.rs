@@ -2,7 +2,9 @@
 
 mod eras;
 mod generations;
+mod ids;
 mod provenance;
+mod relabelling;
 mod runs;
 
 use tidewell_index::{
@@ -26,6 +28,15 @@ async fn serve(bucket: &Arc<TestBucket>) -> Vec<Bytes> {
     let mut owner = Owner::attach(bucket.client().store(), generation).await;
     owner.commit(owner.plan_inline("only here".into())).await.unwrap();
     contents_of(bucket).await
+}
+
+/// The change that restores the tenant from the site's backup, as a server prepares it.
+async fn restore_from_backup(site: &Site) -> tidewell_index::TenantChange {
+    let store = site.vault.store();
+    let (number, until) = find_in_backup(&store, VAULT, &tenant()).await.unwrap();
+    let index = Arc::new(read_index_at(&store, &tenant(), number).await.unwrap());
+    let grace = Some(tidewell_index::DEFAULT_GRACE);
+    tidewell_index::TenantChange::Restore { store, index, grace, named_until_unix_ms: Some(until) }
 }
 
 fn labels_of(bucket: &TestBucket) -> Vec<String> {

@@ -6,8 +6,8 @@ use tidewell_store::Store;
 
 use super::*;
 
-const LOCKED: AdoptOptions<'static> =
-    AdoptOptions { name: None, given_up: &[], holds_leader_lock: true };
+pub(super) const LOCKED: AdoptOptions<'static> =
+    AdoptOptions { name: None, given_up: &[], holds_leader_lock: true, recorded: None };
 
 /// Opens the bucket as a server does. It knows nothing but what it reads there.
 async fn open(bucket: &Arc<TestBucket>) -> (Store, u64) {
@@ -18,7 +18,7 @@ async fn open(bucket: &Arc<TestBucket>) -> (Store, u64) {
 }
 
 /// Attaches the tenant, and commits a layer of its own object and an inline one.
-async fn write(bucket: &Arc<TestBucket>, text: &'static str) {
+pub(super) async fn write(bucket: &Arc<TestBucket>, text: &'static str) {
     let (store, floor) = open(bucket).await;
     let head = read_index(&store, &tenant()).await.map_or(0, |index| index.generation().0);
     let mut owner = Owner::attach(store, head.max(floor) + 1).await;
@@ -27,7 +27,7 @@ async fn write(bucket: &Arc<TestBucket>, text: &'static str) {
 }
 
 /// The tenant's head and layers, if it has a head. The whole bucket must pass a scrub.
-async fn served(bucket: &Arc<TestBucket>) -> Option<(Header, Vec<Bytes>)> {
+pub(super) async fn served(bucket: &Arc<TestBucket>) -> Option<(Header, Vec<Bytes>)> {
     let (store, _) = open(bucket).await;
     let report = tidewell_index::scrub(&store, &ScrubOptions::default(), |_, _| {}).await.unwrap();
     assert!(report.is_sound(), "{report:?}");
@@ -39,14 +39,14 @@ async fn served(bucket: &Arc<TestBucket>) -> Option<(Header, Vec<Bytes>)> {
     Some((index.header().clone(), layers))
 }
 
-async fn backup_of(bucket: &Arc<TestBucket>, seed: u64) -> Arc<TestBucket> {
+pub(super) async fn backup_of(bucket: &Arc<TestBucket>, seed: u64) -> Arc<TestBucket> {
     let site = Site { live: bucket.clone(), ..Site::new(seed, 1).await };
     assert_eq!(site.back_up().await.failed.len(), 0);
     site.vault
 }
 
 /// Copies a backup or a bucket to an empty place, and adopts it there on a clock that is `ahead`.
-async fn adopted(source: &TestBucket, seed: u64, ahead_seconds: u64) -> Arc<TestBucket> {
+pub(super) async fn adopted(source: &TestBucket, seed: u64, ahead_seconds: u64) -> Arc<TestBucket> {
     let copy = TestBucket::new(seed);
     copy.set_clock(copy.seconds() + ahead_seconds);
     owner::Backup::of(source).copy_over(&copy);
@@ -282,4 +282,27 @@ async fn a_layer_in_several_parts_gets_the_id_too_and_an_abandoned_one_is_swept(
     let successor = Owner::attach(store, floor + 2).await;
     assert_eq!(successor.committer.sweeper().sweep().await.unwrap().uploads, 1);
     assert!(!bucket.keys().iter().any(|it| it.starts_with(&key)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_with_plain_keys_is_unharmed_by_the_backup_of_another_such_cluster() {
+    let (own, other) = (Site::new_without_era(1, 1).await, Site::new_without_era(2, 1).await);
+    write(&own.live, "ours").await;
+    write(&other.live, "theirs").await;
+    let before = served(&own.live).await;
+    other.back_up().await;
+    assert_eq!(other.back_up().await.copied_objects, 0);
+    owner::Backup::of(&other.vault).copy_over(&own.live);
+    assert_eq!(served(&own.live).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup has replaced the head")]
+async fn a_cluster_with_plain_keys_is_unharmed_by_an_earlier_versions_backup() {
+    let (own, other) = (Site::new_without_era(1, 1).await, Site::new_without_era(2, 1).await);
+    let before = head(&own.live, &[]).await;
+    // Such a backup has the objects of its source, under the same keys.
+    lose_all(&other.live, "label/");
+    owner::Backup::of(&other.live).copy_over(&own.live);
+    assert!(head(&own.live, &[]).await == before, "the backup has replaced the head");
 }

@@ -81,6 +81,12 @@ pub(super) async fn restored_before_the_tenant() -> (Site, owner::Backup) {
     whole.copy_over(&former.live);
     former.back_up().await;
     adopt(&restored.store(), LIVE, None).await.unwrap();
+    // A bucket in which only the backup has any name cannot be adopted.
+    let floor = read_label(&restored.store(), LIVE).await.unwrap().generation_floor;
+    let generation = Generation(floor.0 + 1);
+    tidewell_index::attach(&restored.store(), &other, generation, Default::default())
+        .await
+        .unwrap();
     let later = owner::Backup::of(&former.vault);
     (Site { live: restored, vault: TestBucket::new(3), ..former }, later)
 }

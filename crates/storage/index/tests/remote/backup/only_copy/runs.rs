@@ -147,6 +147,9 @@ async fn a_late_upload_of_any_size_leaves_the_layer_of_a_run_that_followed_a_rol
             .hold(move |it| it.kind == last_request && it.key.starts_with("objects/t/1/2-0."));
         let mut slow = pin!(site.back_up_to(&process));
         until_caught(&pause, &mut slow).await;
+        // No run replaces the index that this one has left.
+        assert!(tokio::time::timeout(Duration::from_millis(500), &mut slow).await.is_err());
+        site.vault.lose(&site.live.store().eras().stored_key(&site.live.head_key(&tenant())));
 
         snapshot.set_back(&site.live);
         commit_layer(&site, body(2)).await;
@@ -163,11 +166,12 @@ async fn a_late_upload_of_any_size_leaves_the_layer_of_a_run_that_followed_a_rol
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_run_does_not_succeed_once_another_has_replaced_one_of_its_objects() {
+async fn no_run_replaces_an_object_that_another_run_may_yet_accept() {
     let site = Site::new(1, 1).await;
     site.back_up().await;
     let (snapshot, first) = (owner::Backup::of(&site.live), site.live_contents().await);
     commit_layer(&site, "monday".into()).await;
+    let (monday, layers) = (owner::Backup::of(&site.live), site.live_contents().await);
     let process = site.vault.client();
     let pause = process.hold(|it| it.is_write() && it.key.starts_with(keys::MANIFESTS));
     let mut slow = pin!(site.back_up_to(&process));
@@ -175,12 +179,33 @@ async fn a_run_does_not_succeed_once_another_has_replaced_one_of_its_objects() {
 
     snapshot.set_back(&site.live);
     commit_layer(&site, "tuesday".into()).await;
-    site.back_up().await;
-    // That run was killed just before its end.
-    site.vault.lose(site.vault.keys().iter().find(|key| key.starts_with(keys::MANIFESTS)).unwrap());
+    let before = owner::Backup::of(&site.vault);
+    site.vault.take_log();
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    let is_layer = |it: &Logged| it.is_write() && it.key.starts_with(keys::OBJECTS);
+    assert!(!site.vault.take_log().iter().any(is_layer));
     pause.release();
     assert!(matches!(slow.await, Err(BackupError::Overtaken { .. })));
     assert_eq!(site.backed_up_contents().await, first);
+
+    before.set_back(&site.vault);
+    monday.set_back(&site.live);
+    site.back_up().await;
+    assert_eq!(site.backed_up_contents().await, layers);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_tenant_is_not_adopted_in_place_of_one_from_another_clusters_backup() {
+    let (site, other) = (Site::new(1, 1).await, Site::new(2, 2).await);
+    site.back_up().await;
+    other.back_up().await;
+    delete(&site.live.store(), 2, None).await;
+    let import = restore_from_backup(&other).await;
+    change(&site.live.store(), 3, import).await.unwrap();
+    lose_a_new_layer(&site, 4).await;
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    assert_eq!(head(&site.vault, &[]).await.unwrap().state, IndexState::Tombstone);
 }
 
 #[tokio::test(start_paused = true)]
