@@ -80,18 +80,18 @@ impl Committer {
                 let volume = &state.files.volume;
                 state.wanted_lsn > flushed_lsn.max(volume.durable_lsn()) || volume.is_entry_full()
             };
-            let has_garbage = self.shared.state.lock().files.tree.is_drop_due();
+            let drop_at = pace.due_at(&self.shared.state.lock().files.tree);
             tokio::select! {
                 biased;
                 () = self.until(|state| state.files.has_changes() || is_urgent(state)) => {}
-                () = sleep_until(pace.next_at), if has_garbage => {}
+                () = sleep_until(drop_at.unwrap_or_else(Instant::now)), if drop_at.is_some() => {}
             }
             _ = timeout(CUT_DELAY, self.until(is_urgent)).await;
             self.until(|_| !self.is_yielding.load(SeqCst)).await;
             let (cut, drop) = {
                 let files = &mut self.shared.state.lock().files;
                 let cut = files.has_changes().then(|| files.cut());
-                let is_due = files.tree.is_drop_due() && Instant::now() >= pace.next_at;
+                let is_due = pace.due_at(&files.tree).is_some_and(|at| at <= Instant::now());
                 (cut, is_due.then(|| files.cut_drop(pace.max_blocks)))
             };
             self.shared.progressed.notify_waiters();

@@ -15,23 +15,36 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Committer, is_final, open_writer};
 use crate::Error;
 use crate::filesystem::POLL_INTERVAL;
-use crate::tree::{DROP_BATCH_BLOCKS, Garbage};
+use crate::tree::{DROP_BATCH_BLOCKS, Garbage, Tree};
 use crate::volume::Cut;
 
 /// The longest that commits wait behind a drop. One of full size takes about 0.1 s.
 const DROP_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a drop, commits have the WAL to themselves for this many times as long as it took.
 const REST_FACTOR: u32 = 4;
+/// From 1 MiB on, garbage is dropped once a minute, or a tenant with a small limit could free nothing.
+const MIN_GARBAGE_BLOCKS: u64 = 128;
+const SMALL_DROP_INTERVAL: Duration = Duration::from_secs(60);
 
 /// When the next drop may be made, and how large it may be.
 pub struct Pace {
-    pub next_at: Instant,
+    next_at: Instant,
+    next_small_at: Instant,
     pub max_blocks: u64,
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { next_at: Instant::now(), max_blocks: DROP_BATCH_BLOCKS }
+        let now = Instant::now();
+        Pace { next_at: now, next_small_at: now, max_blocks: DROP_BATCH_BLOCKS }
+    }
+
+    /// When to drop some of the tree's garbage, if there is enough.
+    pub fn due_at(&self, tree: &Tree) -> Option<Instant> {
+        if tree.is_drop_due() {
+            return Some(self.next_at);
+        }
+        (tree.garbage_blocks() >= MIN_GARBAGE_BLOCKS).then_some(self.next_small_at)
     }
 }
 
@@ -47,6 +60,7 @@ impl Committer {
         let began = Instant::now();
         let refusal = self.drop_or_abandon(&drop).await?;
         pace.next_at = Instant::now() + began.elapsed().min(DROP_TIMEOUT) * REST_FACTOR;
+        pace.next_small_at = Instant::now() + SMALL_DROP_INTERVAL;
         let Some(refusal) = refusal else {
             pace.max_blocks = (2 * pace.max_blocks).min(DROP_BATCH_BLOCKS);
             self.shared.state.lock().files.tree.note_dropped(&garbage);

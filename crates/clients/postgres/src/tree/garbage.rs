@@ -8,7 +8,7 @@ use tidewell_types::Change;
 use super::Tree;
 use crate::layout::{Ino, MetadataChange, pages_of};
 
-/// A drop is costly for the server, so garbage waits until there are 256 MiB of it. No drop is larger.
+/// A drop is costly for the server, so it is due only once there are 256 MiB of garbage. None is larger.
 pub const DROP_BATCH_BLOCKS: u64 = 32_768;
 /// Each file with garbage counts for this much more, since every mount has to read its record.
 const BLOCKS_PER_FILE: u64 = 8;
@@ -61,8 +61,15 @@ impl Tree {
         self.garbage.due_blocks > 0
     }
 
-    /// Chooses about `max_blocks` for a drop, which must be due.
+    pub(crate) fn garbage_blocks(&self) -> u64 {
+        self.garbage.total_blocks
+    }
+
+    /// Chooses about `max_blocks` for a drop. If none was due, all the present garbage becomes due.
     pub(crate) fn choose_garbage(&mut self, max_blocks: u64) -> Garbage {
+        if !self.is_drop_due() {
+            self.garbage.due_blocks = self.garbage.total_blocks;
+        }
         let (mut chosen, mut room) = (Vec::new(), max_blocks);
         for &ino in self.garbage.weights.keys() {
             let node = self.nodes.get_mut(&ino).expect("garbage has a node");
