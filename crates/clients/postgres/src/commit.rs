@@ -135,7 +135,7 @@ impl Committer {
 
     fn verdict(&self, error: tidewell_types::Error) -> Error {
         match error.code {
-            ErrorCode::Conflict => Error::Fenced(self.shared.tenant.clone()),
+            code if code.is_overtaken() => Error::Fenced(self.shared.tenant.clone()),
             _ => error.into(),
         }
     }
@@ -151,5 +151,5 @@ fn open_writer(shared: &Arc<Shared>, tenant: &Tenant, marks: Marks) -> Arc<LogWr
 }
 
 fn is_final(error: &tidewell_types::Error) -> bool {
-    matches!(error.code, ErrorCode::Conflict | ErrorCode::NoSuchTenant)
+    error.code.is_overtaken() || error.code == ErrorCode::NoSuchTenant
 }

@@ -62,7 +62,7 @@ pub async fn take_over(tenant: Tenant, patience: Duration) -> Result<Fence, Erro
                 let marks = Marks { generation, ingested: end, durable: end, ..marks };
                 return Ok(Fence { primary, marks, expiry, sole_from });
             }
-            Err(error) if error.code != ErrorCode::Conflict && !error.code.is_retryable() => {
+            Err(error) if !error.code.is_overtaken() && !error.code.is_retryable() => {
                 return Err(error.into());
             }
             Err(error) if Instant::now() >= give_up_at => {

@@ -98,7 +98,7 @@ impl Committer {
         self.append(&drop.without_changes()).await?;
         let refusal = match self.save().await {
             Ok(()) => Some(refusal),
-            Err(error) if error.code == ErrorCode::Conflict => {
+            Err(error) if error.code.is_overtaken() => {
                 let marks = self.marks().await;
                 if marks.ingested != dropped {
                     return Err(self.verdict(error));

@@ -36,7 +36,7 @@ impl Committer {
             let is_stuck = is_stuck(before, now, self.shared.state.lock().wanted_lsn);
             before = now;
             let refusal = self.writer().trouble().filter(|error| {
-                error.code != ErrorCode::Conflict || !self.is_abandoning_drop.load(SeqCst)
+                !error.code.is_overtaken() || !self.is_abandoning_drop.load(SeqCst)
             });
             let is_limited = refusal.as_ref().is_some_and(|it| it.code == ErrorCode::RateLimited);
             if unconfirmed.is_none() && (!is_stuck || is_limited) {
