@@ -61,14 +61,14 @@ class Site:
         return Server(process, answer["url"], Path(answer["data_directory"]))
 
     def on_disk(self, name: str) -> Server:
-        """It has PostgreSQL's own settings, except that it too writes no full pages."""
+        """It has PostgreSQL's own settings."""
         data = self.directory / f"plain-{name}"
         if not data.exists():
             self.on_tenant(data.name).__exit__()
             self.command("postgres", data.name, "--export", data)
             if AS_OWNER:
                 run("chown", "-R", "postgres", data)
-        command = [BIN / "postgres", "-D", data, "-k", data, "-h", "", "-c", "full_page_writes=off"]
+        command = [BIN / "postgres", "-D", data, "-k", data, "-h", ""]
         command += [f"--{setting}" for setting in self.settings]
         process = subprocess.Popen(command, stderr=subprocess.DEVNULL, text=True, **AS_OWNER)
         while subprocess.run([BIN / "pg_isready", "-qh", data], check=False).returncode:

@@ -2,6 +2,7 @@
 
 use std::env::var_os;
 use std::path::PathBuf;
+use std::process;
 
 use anyhow::Result;
 use tidewell_auth::{Credentials, Token, read_token, trusting};
@@ -31,16 +32,28 @@ impl Access {
         Ok(self.read_token()?.map(Credentials::of).transpose()?.unwrap_or_default())
     }
 
-    /// The variables count only if neither flag is given.
-    pub fn read_token(&self) -> Result<Option<Token>> {
-        let given = match (self.token.clone(), self.token_file.clone()) {
+    /// The file through which other programs might read the token. One from the variable has none.
+    pub fn token_path(&self) -> Option<PathBuf> {
+        match self.given() {
+            _ if self.token.is_some() => Some(format!("/proc/{}/cmdline", process::id()).into()),
+            (Some(_), _) => None,
+            (None, path) => path,
+        }
+    }
+
+    /// The token's text and its file. The variables count only if neither flag is given.
+    fn given(&self) -> (Option<String>, Option<PathBuf>) {
+        match (self.token.clone(), self.token_file.clone()) {
             (None, None) => (
                 var_os("TIDEWELL_TOKEN").map(|text| text.to_string_lossy().into_owned()),
                 var_os("TIDEWELL_TOKEN_FILE").map(PathBuf::from),
             ),
             flags => flags,
-        };
-        Ok(match &given {
+        }
+    }
+
+    pub fn read_token(&self) -> Result<Option<Token>> {
+        Ok(match &self.given() {
             (Some(text), _) => Some(text.trim().parse()?),
             (None, Some(path)) => Some(read_token(path)?),
             (None, None) => None,

@@ -3,10 +3,18 @@
 //! Whatever can be checked is checked before the fence, so that a start which cannot succeed leaves
 //! the running primary alone.
 
+mod collation;
+mod configuration_files;
+mod control;
 mod installation;
 mod lineage;
+mod preflight;
+mod recovery;
+mod repair;
 mod settings;
+mod signals;
 mod supervisor;
+mod timeline;
 mod transfer;
 pub mod watchdog;
 
@@ -15,15 +23,20 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use nix::unistd::geteuid;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tidewell_auth::Credentials;
 use tidewell_client::{Client, ClientOptions, Tenant};
-use tidewell_postgres::{FileSystem, Label, Options, check_fuse, durable_position, read_label};
+use tidewell_postgres::{
+    Error, FileSystem, Label, Options, check_fuse, durable_position, read_label,
+};
 use tidewell_protocol::http::{CreateTenant, Point};
 use tidewell_types::{ErrorCode, Lsn, TenantName};
 
-use self::installation::Installation;
+use self::installation::{Installation, UNCHECKED};
 use self::lineage::Lineage;
 use self::settings::Setting;
+use self::signals::{Interrupted, Signals};
 use self::supervisor::Supervisor;
 use crate::credentials::Access;
 use crate::operator::connect::Connect;
@@ -80,6 +93,19 @@ fn parse_patience(text: &str) -> Result<Duration> {
 
 pub async fn run(args: Args) -> Result<()> {
     crate::panics::abort_on_panic();
+    if !geteuid().is_root() {
+        // PostgreSQL has the same user, and could otherwise read this process's variables and memory.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    }
+    let is_server = args.import.is_none() && args.export.is_none();
+    let signals = Signals::listen(is_server)?;
+    match signals.unless_stopped(carry_out(&args, &signals)).await {
+        Err(why) if is_server && why.is::<Interrupted>() => Ok(()),
+        outcome => outcome,
+    }
+}
+
+async fn carry_out(args: &Args, signals: &Signals) -> Result<()> {
     let point = point(args.lsn, args.at.as_deref())?;
     let options = Options {
         url: args.connect.url().into(),
@@ -95,40 +121,81 @@ pub async fn run(args: Args) -> Result<()> {
     match (&args.import, &args.export) {
         (Some(source), _) => transfer::import(&client, &options, source).await,
         (_, Some(target)) => {
-            transfer::export(&open_past(&client, &options, point).await?, target).await
+            let files = open_past(&client, &options, point).await?;
+            transfer::export(&client.tenant(&args.tenant), &files, target).await
         }
-        _ if point == Point::Newest => run_primary(&args, &client, &options).await,
-        _ => run_past(&args, open_past(&client, &options, point).await?).await,
+        _ if point == Point::Newest => run_primary(args, &client, &options, signals).await,
+        _ => run_past(args, open_past(&client, &options, point).await?, signals).await,
     }
 }
 
-async fn run_primary(args: &Args, client: &Client, options: &Options) -> Result<()> {
+async fn run_primary(
+    args: &Args,
+    client: &Client,
+    options: &Options,
+    signals: &Signals,
+) -> Result<()> {
     check_fuse()?;
     let label = newest_label(client, &args.tenant).await?;
     let installation = Installation::find(args, label.as_ref()).await?;
-    let supervisor = Supervisor::new(args, &installation).await?;
+    installation.check_token(&args.connect.access).await?;
+    let supervisor = Supervisor::new(args, &installation)?;
+    preflight::check_flags(&supervisor).await?;
+    let is_collation_known = label.is_some() && check_stored(&supervisor, client, options).await?;
     let tenant = open_or_create(client, &args.tenant).await?;
-    let here = installation::label_here(&tenant, installation.major_version).await?;
+    let mut here = installation::label_here(&tenant, installation.major_version).await?;
     let files = FileSystem::primary(options).await?;
     // Another command may have created or relabelled the database since it was first looked at.
     let lineage = match files.label() {
         Some(found) => {
             installation.check(args, &found)?;
+            if found.collation == UNCHECKED && !is_collation_known {
+                here.collation = UNCHECKED.into();
+            }
             Lineage::between(&found, &here)
         }
         None => {
-            transfer::create(&files, &installation, here.clone()).await?;
+            transfer::create(&files, &installation, here.clone(), signals).await?;
             Lineage::Same
         }
     };
-    supervisor.run(&files, lineage, Some(here)).await
+    lineage.prepare(&supervisor, &files).await?;
+    if files.label().as_ref() != Some(&here) {
+        files.set_label(here).await?;
+    }
+    supervisor.run(&files, lineage, signals).await
 }
 
-async fn run_past(args: &Args, files: FileSystem) -> Result<()> {
+/// Tries the newest state without changing it, and returns whether its collations are known to suit.
+async fn check_stored(
+    supervisor: &Supervisor<'_>,
+    client: &Client,
+    options: &Options,
+) -> Result<bool> {
+    let check = async || {
+        let files = open_past(client, options, Point::Newest).await?;
+        preflight::rehearse(supervisor, &files).await?;
+        collation::check(supervisor, &files).await
+    };
+    // A tenant that keeps no history may leave that state behind meanwhile.
+    let is_overtaken = |why: &anyhow::Error| matches!(why.downcast_ref(), Some(Error::Refused(it)) if it.code == ErrorCode::BelowHorizon);
+    loop {
+        match check().await {
+            Err(why) if is_overtaken(&why) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn run_past(args: &Args, files: FileSystem, signals: &Signals) -> Result<()> {
     check_fuse()?;
     let installation = Installation::find(args, files.label().as_ref()).await?;
+    installation.check_token(&args.connect.access).await?;
     tracing::info!("opening {} at position {}", args.tenant, files.save().await?);
-    Supervisor::new(args, &installation).await?.run(&files, Lineage::Past, None).await
+    let supervisor = Supervisor::new(args, &installation)?;
+    collation::check(&supervisor, &files).await?;
+    Lineage::Past.prepare(&supervisor, &files).await?;
+    supervisor.run(&files, Lineage::Past, signals).await
 }
 
 async fn open_past(client: &Client, options: &Options, point: Point) -> Result<FileSystem> {
@@ -143,9 +210,7 @@ async fn open_past(client: &Client, options: &Options, point: Point) -> Result<F
 async fn newest_label(client: &Client, name: &TenantName) -> Result<Option<Label>> {
     let tenant = client.tenant(name);
     match durable_position(&tenant, Point::Newest).await {
-        Err(tidewell_postgres::Error::Refused(why)) if why.code == ErrorCode::NoSuchTenant => {
-            Ok(None)
-        }
+        Err(Error::Refused(why)) if why.code == ErrorCode::NoSuchTenant => Ok(None),
         at => Ok(read_label(&tenant, at?).await?),
     }
 }

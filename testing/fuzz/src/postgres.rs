@@ -27,7 +27,8 @@ fn load(content: &[u8]) -> Result<Tree, Malformed> {
 
 fn seed() -> Vec<u8> {
     let (tenant, collation) = ("shop".into(), "glibc 2.36".into());
-    let label = Label { major_version: 15, collation, tenant, incarnation: Incarnation(1) };
+    let (incarnation, cluster) = (Incarnation(1), Some(tidewell_types::ClusterId(1)));
+    let label = Label { major_version: 15, collation, tenant, incarnation, cluster };
     let directory = Record { ino: 2, parent: 1, is_directory: true, ..Record::default() };
     let file = Record { size: 9000, valid_blocks: 2, stored_blocks: 3, ..Record::default() };
     let mut changes = Header::format();

@@ -94,6 +94,14 @@ fn walk(tree: &Tree, top: &Path) -> Result<Vec<Item>, Errno> {
     Ok(items)
 }
 
+fn remove(tree: &mut Tree, path: &Path) -> Result<(), Errno> {
+    locate(tree, path).and_then(|(parent, name)| tree.remove(parent, name))
+}
+
+fn empty(tree: &mut Tree, directory: &Path) -> Result<(), Errno> {
+    walk(tree, directory)?.iter().rev().try_for_each(|item| remove(tree, &item.path))
+}
+
 /// Paths are relative to the data directory.
 impl FileSystem {
     fn tree<T>(&self, operation: impl FnOnce(&mut Tree) -> Result<T, Errno>) -> Result<T, Errno> {
@@ -116,25 +124,46 @@ impl FileSystem {
         }
     }
 
+    /// The names in a directory, or none if there is no such directory.
+    pub fn list_directory(&self, path: &str) -> Result<Vec<String>, Error> {
+        let path = Path::new(path);
+        let names = self.tree(|tree| {
+            let nodes = tree.list(resolve(tree, path)?, 0)?;
+            Ok(nodes.map(|node| String::from_utf8_lossy(&node.record.name).into()).collect())
+        });
+        match names {
+            Err(Errno::NOENT) => Ok(Vec::new()),
+            names => names.map_err(self.explain("list", path)),
+        }
+    }
+
     /// Adds to the end of a file, which is created if there is none.
     pub async fn append_to_file(&self, path: &str, data: &[u8]) -> Result<(), Error> {
-        let path = Path::new(path);
-        let append = async {
+        self.write_by_path(Path::new(path), None, data).await
+    }
+
+    /// Writes at an offset of a file, which is created if there is none.
+    pub async fn write_file_at(&self, path: &str, offset: u64, data: &[u8]) -> Result<(), Error> {
+        self.write_by_path(Path::new(path), Some(offset), data).await
+    }
+
+    async fn write_by_path(&self, path: &Path, at: Option<u64>, data: &[u8]) -> Result<(), Error> {
+        let write = async {
             let (ino, size) = self.tree(|tree| {
                 let (parent, name) = locate(tree, path)?;
                 let ino =
                     tree.find(parent, name).or_else(|_| tree.create(parent, name, false, 0o600))?;
                 Ok((ino, tree.node(ino)?.size()))
             })?;
-            self.write(ino, size, data).await
+            self.write(ino, at.unwrap_or(size), data).await
         };
-        append.await.map_err(self.explain("write", path))
+        write.await.map_err(self.explain("write", path))
     }
 
     /// Removes a file, if there is one.
     pub fn remove_file(&self, path: &str) -> Result<(), Error> {
         let path = Path::new(path);
-        match self.tree(|tree| locate(tree, path).and_then(|(at, name)| tree.remove(at, name))) {
+        match self.tree(|tree| remove(tree, path)) {
             Err(Errno::NOENT) => Ok(()),
             removed => removed.map_err(self.explain("remove", path)),
         }
@@ -143,12 +172,14 @@ impl FileSystem {
     /// Removes everything in a directory, in one cut.
     pub fn empty_directory(&self, path: &str) -> Result<(), Error> {
         let path = Path::new(path);
-        let emptied = self.tree(|tree| {
-            walk(tree, path)?.iter().rev().try_for_each(|item| {
-                locate(tree, &item.path).and_then(|(parent, name)| tree.remove(parent, name))
-            })
-        });
-        emptied.map_err(self.explain("empty", path))
+        self.tree(|tree| empty(tree, path)).map_err(self.explain("empty", path))
+    }
+
+    /// Removes a directory with everything in it, in one cut.
+    pub fn remove_directory(&self, path: &str) -> Result<(), Error> {
+        let path = Path::new(path);
+        let removed = self.tree(|tree| empty(tree, path).and_then(|()| remove(tree, path)));
+        removed.map_err(self.explain("remove", path))
     }
 
     /// Copies a data directory into a file system that has no label, in place of whatever an

@@ -8,7 +8,7 @@
 //!
 //! The kernel may split a write anywhere, and its process may be killed between the parts. So the
 //! part of a write that ends inside a relation's page is held back as a [`Fragment`] until the rest
-//! arrives. No cut has half a page, which makes `full_page_writes=off` safe.
+//! arrives. So no cut has half a page.
 
 #[cfg(test)]
 mod tests;

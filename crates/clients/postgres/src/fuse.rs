@@ -6,6 +6,9 @@
 //!
 //! The kernel answers `sync` and `syncfs` by itself. PostgreSQL does not rely on them, but other
 //! programs may, so their changes to its configuration and the like are durable before they return.
+//!
+//! The mount's own root lists as empty, and has the data directory as an entry that only its name
+//! finds. So a program that cleans the directories above, such as `rm -r`, never reaches the database.
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -28,11 +31,17 @@ use futures::FutureExt;
 use rustix::io::Errno;
 
 use crate::busy_poll::BusyPoll;
-use crate::layout::{BLOCK_BYTES, Ino, ROOT, Record};
+use crate::layout::{BLOCK_BYTES, Ino, NO_PARENT, ROOT, Record};
 use crate::role::Role;
 use crate::tree::{Node, Tree};
 use crate::{Error, FileSystem};
 
+/// The name of the data directory inside a mount.
+pub const DATA_DIRECTORY: &str = "data";
+/// What the kernel calls the mount's root, and the data directory. PostgreSQL derives the key of its
+/// shared memory from the low half of the latter, which must not be 0.
+const COVER_NODE: INodeNo = INodeNo(1);
+const DATA_NODE: INodeNo = INodeNo(1 << 63 | 1);
 const TTL: Duration = Duration::from_secs(24 * 3600);
 /// How many reads the kernel may have in flight. Its default of 12 would queue the backends' misses.
 const MAX_BACKGROUND: u16 = 1024;
@@ -79,7 +88,8 @@ impl Drop for Mount {
 }
 
 impl FileSystem {
-    /// Mounts the file system, which must have no other mount. What the processes on an earlier one
+    /// Mounts the file system, which must have no other mount, so that its files are in
+    /// [`DATA_DIRECTORY`] below `directory`. What the processes on an earlier one
     /// left half written is discarded.
     pub fn mount(&self, directory: &Path, owner: Owner) -> Result<Mount, Error> {
         self.shared.state.lock().files.begin_mount();
@@ -119,6 +129,15 @@ struct Adapter {
 
 fn code(errno: Errno) -> fuser::Errno {
     fuser::Errno::from_i32(errno.raw_os_error())
+}
+
+/// The inode that the kernel means. The mount's root is none, so nothing can be changed in it.
+fn ino_of(node: INodeNo) -> Ino {
+    match node {
+        COVER_NODE => NO_PARENT,
+        DATA_NODE => ROOT,
+        INodeNo(ino) => ino,
+    }
 }
 
 fn kind(record: &Record) -> FileType {
@@ -176,7 +195,7 @@ impl Adapter {
     fn attributes(&self, record: &Record, size: u64, is_linked: bool) -> FileAttr {
         let now = SystemTime::now();
         FileAttr {
-            ino: INodeNo(record.ino),
+            ino: if record.ino == ROOT { DATA_NODE } else { INodeNo(record.ino) },
             size,
             blocks: size.div_ceil(512),
             atime: now,
@@ -198,8 +217,13 @@ impl Adapter {
         self.attributes(&node.record, node.size(), node.is_linked())
     }
 
-    fn send_attributes(&self, ino: Ino, reply: ReplyAttr) {
-        match self.tree(|tree| Ok(self.describe(tree.node(ino)?))) {
+    fn send_attributes(&self, node: INodeNo, reply: ReplyAttr) {
+        let cover = || Record { ino: node.0, is_directory: true, mode: 0o500, ..Record::default() };
+        let found = self.tree(|tree| match node {
+            COVER_NODE => Ok(FileAttr { ino: node, ..self.attributes(&cover(), 0, true) }),
+            _ => Ok(self.describe(tree.node(ino_of(node))?)),
+        });
+        match found {
             Ok(attributes) => reply.attr(&TTL, &attributes),
             Err(errno) => reply.error(code(errno)),
         }
@@ -207,14 +231,14 @@ impl Adapter {
 
     fn make(&self, at: INodeNo, name: &OsStr, is_dir: bool, mode: Mode) -> Result<FileAttr, Errno> {
         self.tree(|tree| {
-            let ino = tree.create(at.0, name.as_bytes(), is_dir, mode.bits())?;
+            let ino = tree.create(ino_of(at), name.as_bytes(), is_dir, mode.bits())?;
             Ok(self.describe(tree.hold(ino)?))
         })
     }
 
-    fn sync(&self, INodeNo(ino): INodeNo, reply: ReplyEmpty) {
+    fn sync(&self, node: INodeNo, reply: ReplyEmpty) {
         let files = self.files.clone();
-        self.answer(async move { acknowledge(reply, files.sync(ino).await) });
+        self.answer(async move { acknowledge(reply, files.sync(ino_of(node)).await) });
     }
 }
 
@@ -232,7 +256,11 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let found = self.tree(|tree| match tree.find(parent.0, name.as_bytes()) {
+        let found = self.tree(|tree| match tree.find(ino_of(parent), name.as_bytes()) {
+            _ if parent == COVER_NODE && name == DATA_DIRECTORY => {
+                Ok(self.describe(tree.hold(ROOT)?))
+            }
+            _ if parent == COVER_NODE => Err(Errno::NOENT),
             // Inode 0 lets the kernel remember that the name is absent, as most forks are.
             Err(Errno::NOENT) => Ok(self.attributes(&Record::default(), 0, false)),
             found => Ok(self.describe(tree.hold(found?)?)),
@@ -245,25 +273,26 @@ impl fuser::Filesystem for Adapter {
 
     fn forget(&self, _: &Request, ino: INodeNo, references: u64) {
         _ = self.tree(|tree| {
-            tree.forget(ino.0, references);
+            tree.forget(ino_of(ino), references);
             Ok(())
         });
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.send_attributes(ino.0, reply);
+        self.send_attributes(ino, reply);
         self.busy_poll.await_request();
     }
 
     fn setattr(
         &self,
         request: &Request,
-        INodeNo(ino): INodeNo,
+        node: INodeNo,
         changes: SetAttr,
         _: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
+        let ino = ino_of(node);
         let (this, is_synchronous) = (self.clone(), self.is_synchronous(request, ino));
         self.answer(async move {
             let change = async {
@@ -276,7 +305,7 @@ impl fuser::Filesystem for Adapter {
                 if is_synchronous { this.files.sync(ROOT).await } else { Ok(()) }
             };
             match change.await {
-                Ok(()) => this.send_attributes(ino, reply),
+                Ok(()) => this.send_attributes(node, reply),
                 Err(errno) => reply.error(code(errno)),
             }
         });
@@ -294,7 +323,7 @@ impl fuser::Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let made = self.make(parent, name, true, mode);
-        self.settle(self.is_synchronous(request, parent.0), made, |made| match made {
+        self.settle(self.is_synchronous(request, ino_of(parent)), made, |made| match made {
             Ok(attributes) => reply.entry(&TTL, &attributes, Generation(0)),
             Err(errno) => reply.error(code(errno)),
         });
@@ -315,15 +344,17 @@ impl fuser::Filesystem for Adapter {
     ) {
         let flags = FopenFlags::FOPEN_KEEP_CACHE;
         let made = self.make(parent, name, false, mode);
-        self.settle(self.is_synchronous(request, parent.0), made, move |made| match made {
+        self.settle(self.is_synchronous(request, ino_of(parent)), made, move |made| match made {
             Ok(made) => reply.created(&TTL, &made, Generation(0), FileHandle(0), flags),
             Err(errno) => reply.error(code(errno)),
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let removed = self.tree(|tree| tree.remove(parent.0, name.as_bytes()));
-        self.settle(self.is_synchronous(request, parent.0), removed, |it| acknowledge(reply, it));
+        let removed = self.tree(|tree| tree.remove(ino_of(parent), name.as_bytes()));
+        self.settle(self.is_synchronous(request, ino_of(parent)), removed, |it| {
+            acknowledge(reply, it)
+        });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -341,7 +372,8 @@ impl fuser::Filesystem for Adapter {
         _: Option<fuser::Owner>,
         reply: ReplyEmpty,
     ) {
-        let (from, to) = ((parent.0, name.as_bytes()), (new_parent.0, new_name.as_bytes()));
+        let (from, to) =
+            ((ino_of(parent), name.as_bytes()), (ino_of(new_parent), new_name.as_bytes()));
         let rename = |tree: &mut Tree| tree.rename(from, to);
         let renamed = if flags.is_empty() { self.tree(rename) } else { Err(Errno::INVAL) };
         let is_synchronous = [from.0, to.0].iter().any(|&ino| self.is_synchronous(request, ino));
@@ -447,7 +479,12 @@ impl fuser::Filesystem for Adapter {
                     _ = reply.add(ino, position, FileType::Directory, name);
                 }
             }
-            for Node { record, .. } in tree.list(ino.0, after.saturating_sub(DOT_ENTRIES) + 1)? {
+            if ino == COVER_NODE {
+                return Ok(());
+            }
+            for Node { record, .. } in
+                tree.list(ino_of(ino), after.saturating_sub(DOT_ENTRIES) + 1)?
+            {
                 let name = OsStr::from_bytes(&record.name);
                 if reply.add(INodeNo(record.ino), record.ino + DOT_ENTRIES, kind(record), name) {
                     break;

@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use tidewell_types::{Change, Cursor, Incarnation, Malformed, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, ClusterId, Cursor, Incarnation, Malformed, PAGE_BYTES, PageNo};
 
 /// An inode's number. A stored one is never used twice.
 pub type Ino = u64;
@@ -29,6 +29,8 @@ const MAGIC: &[u8; 8] = b"TWPGData";
 const VERSION: u32 = 1;
 const PRIMARY_OFFSET: usize = 12;
 const COUNTERS_OFFSET: usize = 28;
+/// Precedes a label's cluster. It is no byte of UTF-8, so the text of an earlier label cannot leave it.
+const CLUSTER_TAG: u8 = 0xFF;
 const SLOTS_PER_PAGE: u64 = (PAGE_BYTES / SLOT_BYTES) as u64;
 /// Zone Z, counted from 1, holds a file's blocks below 2^bits that no earlier zone holds. Most of
 /// PostgreSQL's files are tiny, and the first zones keep their page numbers close together.
@@ -61,6 +63,9 @@ pub struct Label {
     pub tenant: String,
     /// That tenant's incarnation. A restored tenant finds an earlier one here.
     pub incarnation: Incarnation,
+    /// That tenant's cluster, without which a name and an incarnation mean nothing. The first
+    /// versions did not store it.
+    pub cluster: Option<ClusterId>,
 }
 
 /// Page 0.
@@ -97,6 +102,10 @@ impl Header {
                 incarnation: Incarnation(fields.u64()?),
                 tenant: text(&mut fields)?,
                 collation: text(&mut fields)?,
+                cluster: match fields.u8() {
+                    Ok(CLUSTER_TAG) => Some(ClusterId(fields.u128()?)),
+                    _ => None,
+                },
             }),
         };
         Ok(Some(Header { next_ino, slots, label }))
@@ -110,6 +119,10 @@ impl Header {
             data.extend(label.incarnation.0.to_le_bytes());
             for text in [&label.tenant, &label.collation] {
                 put_short_bytes(&mut data, &text.as_bytes()[..text.floor_char_boundary(255)]);
+            }
+            if let Some(ClusterId(cluster)) = label.cluster {
+                data.push(CLUSTER_TAG);
+                data.extend(cluster.to_le_bytes());
             }
         }
         patch(HEADER_PAGE, COUNTERS_OFFSET, data)
@@ -277,11 +290,20 @@ mod tests {
         let header = b"TWPGData\x01\0\0\0primary's  name!\x09\0\0\0\0\0\0\0\x21\0\0\0\0\0\0\0\
                        \x0f\0\0\0\x07\0\0\0\0\0\0\0\x04shop\x0aglibc 2.36";
         let (tenant, collation) = ("shop".into(), "glibc 2.36".into());
-        let label = Label { major_version: 15, collation, tenant, incarnation: Incarnation(7) };
+        let (incarnation, cluster) = (Incarnation(7), None);
+        let label = Label { major_version: 15, collation, tenant, incarnation, cluster };
         let decoded = Header { next_ino: 9, slots: 33, label: Some(label) };
         assert_eq!(decoded.change(), patch(PageNo(0), 28, header[28..].to_vec()));
         assert_eq!(Vec::from_iter(decoded.table_pages()), [PageNo(1), PageNo(2)]);
-        assert_eq!(Header::decode(header), Ok(Some(decoded)));
+        assert_eq!(Header::decode(header), Ok(Some(decoded.clone())));
+        let over_longer_label = [&header[..], b"hecked", &[0; 16]].concat();
+        assert_eq!(Header::decode(&over_longer_label), Ok(Some(decoded.clone())));
+
+        let header = [&header[..], b"\xff\x05", &[0; 15]].concat();
+        let label = decoded.label.map(|label| Label { cluster: Some(ClusterId(5)), ..label });
+        let decoded = Header { label, ..decoded };
+        assert_eq!(decoded.change(), patch(PageNo(0), 28, header[28..].to_vec()));
+        assert_eq!(Header::decode(&header), Ok(Some(decoded)));
 
         let slot = b"\x08\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x01\0\0\0\x02\0\0\0\
                      \x80\x01\0\x0aPG_VERSION";

@@ -42,7 +42,7 @@ mod volume;
 pub use copy::Source;
 pub use error::Error;
 pub use filesystem::FileSystem;
-pub use fuse::{Mount, Owner, check_fuse};
+pub use fuse::{DATA_DIRECTORY, Mount, Owner, check_fuse};
 pub use layout::Label;
 pub use lease::{Expiry, LEASE};
 pub use open::{Options, durable_position, read_label};

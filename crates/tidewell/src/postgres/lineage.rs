@@ -1,11 +1,16 @@
 //! Keeps a copy of a database from acting as its original.
 //!
 //! A branch, a restore and the past have every file of the original: its timeline, its slots, its
-//! subscriptions and its `archive_command`. The label is replaced only after the copy has started,
-//! so each step here is repeated after a crash.
+//! subscriptions and its `archive_command`. The label is replaced only after the copy has been
+//! prepared, so each step here is repeated after a crash.
 
 use anyhow::Result;
 use tidewell_postgres::{FileSystem, Label};
+
+use super::recovery::{ANY_DATABASE, OWN_WAL_ONLY, recover_and_query};
+use super::supervisor::Supervisor;
+use super::timeline;
+use super::transfer::ORIGIN_FILE;
 
 /// The original may still be using the archive, the publishers and the standbys.
 const ISOLATED: &str = "
@@ -14,55 +19,103 @@ max_logical_replication_workers = '0'
 synchronous_standby_names = ''
 ";
 
-/// A recovery from an empty archive replays all of `pg_wal`, and then begins a timeline. No target
-/// that an earlier recovery has left in the settings may end it early.
-pub const NEW_TIMELINE: [&str; 11] = [
-    "restore_command=false",
+/// A publisher's slot has moved on since the copy's state, and the original may still need it. This
+/// is `DISABLE` and `SET (slot_name = NONE)`, for the subscriptions of all databases at once.
+const DETACH_SUBSCRIPTIONS: &str = "UPDATE pg_subscription SET subenabled = false, subslotname = NULL \
+    WHERE subenabled OR subslotname IS NOT NULL RETURNING subname";
+
+/// The past is a standby that follows nothing, since only a standby refuses every write.
+const FROZEN: [&str; 9] = [
+    "archive_mode=off",
+    "hot_standby=on",
+    "primary_conninfo=",
+    "restore_command=",
     "recovery_target_timeline=current",
-    "hot_standby=off",
-    "archive_cleanup_command=",
-    "recovery_end_command=",
-    "recovery_min_apply_delay=0",
-    "recovery_target=",
-    "recovery_target_lsn=",
-    "recovery_target_name=",
-    "recovery_target_time=",
-    "recovery_target_xid=",
+    "wal_retrieve_retry_interval=24d",
+    // A standby refuses `serializable`, and all levels are alike where nothing changes.
+    "default_transaction_isolation=read committed",
+    "default_transaction_read_only=on",
+    // This status makes a promotion fail before it allows a write.
+    "recovery_end_command=exit 127",
 ];
+
+/// Where a slot's `state` file names its database. Only a logical slot has one.
+const SLOT_DATABASE_BYTES: std::ops::Range<usize> = 80..84;
 
 /// How a data directory has come to be where it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lineage {
     Same,
-    /// It has taken the original's place, so it needs only a timeline of its own.
+    /// It has taken the original's place, but others may remember a later state.
     Restored,
     Branched,
-    /// It is isolated like a branch, but nobody can follow its WAL for long.
+    /// It is isolated like a branch, and is never written.
     Past,
+}
+
+pub async fn is_standby(files: &FileSystem) -> Result<bool> {
+    Ok(files.read_file("standby.signal").await?.is_some())
 }
 
 impl Lineage {
     pub fn between(found: &Label, here: &Label) -> Lineage {
+        let is_same_cluster = found.cluster.is_none() || found.cluster == here.cluster;
         match (found.tenant == here.tenant, found.incarnation == here.incarnation) {
-            (true, true) => Lineage::Same,
-            (true, false) => Lineage::Restored,
+            (true, true) if is_same_cluster => Lineage::Same,
+            (true, _) => Lineage::Restored,
             (false, _) => Lineage::Branched,
         }
     }
 
-    pub async fn isolate(self, files: &FileSystem) -> Result<()> {
-        if matches!(self, Lineage::Branched | Lineage::Past) {
-            files.empty_directory("pg_replslot")?;
-            files.remove_file("standby.signal")?;
-            files.remove_file("recovery.signal")?;
-            files.append_to_file("postgresql.auto.conf", ISOLATED.as_bytes()).await?;
+    pub async fn prepare(self, supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
+        files.remove_file(ORIGIN_FILE)?;
+        match self {
+            Lineage::Same => return Ok(()),
+            // It gets from its source again what the restore has taken back, on the same timeline.
+            Lineage::Restored if is_standby(files).await? => return Ok(()),
+            Lineage::Restored => remove_logical_slots(files).await?,
+            Lineage::Branched | Lineage::Past => {
+                files.empty_directory("pg_replslot")?;
+                files.append_to_file("postgresql.auto.conf", ISOLATED.as_bytes()).await?;
+            }
         }
+        if self == Lineage::Past {
+            return recover_and_query(supervisor, files, ANY_DATABASE, "").await.map(drop);
+        }
+        for name in recover_and_query(supervisor, files, ANY_DATABASE, DETACH_SUBSCRIPTIONS).await?
+        {
+            tracing::warn!(
+                "the subscription {name} is disabled and has no slot, since its publisher may have \
+                 gone on from this state; the publisher still has the slot"
+            );
+        }
+        let timeline = timeline::begin(supervisor.installation, files).await?;
+        tracing::info!(
+            "{} begins timeline {timeline}, which no earlier standby or base backup can follow",
+            supervisor.args.tenant
+        );
         Ok(())
     }
 
-    /// A standby takes its timeline from its primary.
-    pub async fn needs_timeline(self, files: &FileSystem) -> Result<bool> {
-        Ok(matches!(self, Lineage::Branched | Lineage::Restored)
-            && files.read_file("standby.signal").await?.is_none())
+    /// Returns the settings that the postmaster needs.
+    pub async fn before_each_start(self, files: &FileSystem) -> Result<Vec<&'static str>> {
+        if self != Lineage::Past {
+            return Ok(Vec::new());
+        }
+        files.append_to_file("standby.signal", b"").await?;
+        Ok([&OWN_WAL_ONLY[..], &FROZEN].concat())
     }
+}
+
+/// A subscriber would resume at a position of the replaced state, and skip all commits before it.
+async fn remove_logical_slots(files: &FileSystem) -> Result<()> {
+    for name in files.list_directory("pg_replslot")? {
+        let directory = format!("pg_replslot/{name}");
+        let state = files.read_file(&format!("{directory}/state")).await?.unwrap_or_default();
+        if state.get(SLOT_DATABASE_BYTES).is_some_and(|database| database != [0; 4]) {
+            tracing::warn!("the logical slot {name} is removed, since its subscriber may be ahead");
+            files.remove_directory(&directory)?;
+        }
+    }
+    Ok(())
 }

@@ -11,21 +11,21 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::TempDir;
 use tidewell_net::acquire_when_released;
-use tidewell_postgres::{FileSystem, Label, Mount};
+use tidewell_postgres::{DATA_DIRECTORY, FileSystem, Mount};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
-use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep};
 
-use super::installation::{Installation, output_of};
-use super::lineage::{Lineage, NEW_TIMELINE};
+use super::installation::{Installation, command_without_keys};
+use super::lineage::{Lineage, is_standby};
+use super::repair::repair;
 use super::settings::{REQUIRED, configuration};
+use super::signals::Signals;
 use super::{Args, watchdog};
-use crate::signals::shutdown_token;
 
 /// How often the start's progress is looked up, which needs only this process's memory.
 const START_POLL: Duration = Duration::from_millis(2);
@@ -34,70 +34,65 @@ const DEFAULT_PORT: u16 = 5432;
 /// What PostgreSQL calls a fast and an immediate shutdown.
 const STOP_CLEANLY: Signal = Signal::INT;
 const STOP_AT_ONCE: Signal = Signal::QUIT;
+/// A postmaster exits alike after a backend's crash, which a restart mends, and after WAL that a
+/// standby cannot replay, which none does. So a standby may fail only so often, soon after a start.
+const MOST_FAILED_REPLAYS: u32 = 3;
+const BRIEF_RUN: Duration = Duration::from_secs(10);
+/// The directory of the socket, beside the mount.
+pub const SOCKETS: &str = "socket";
 
 pub struct Supervisor<'a> {
-    args: &'a Args,
-    installation: &'a Installation,
-    /// Holds the three paths below. A `Mount` that has been dropped refuses to have files removed.
+    pub args: &'a Args,
+    pub installation: &'a Installation,
+    /// Holds the paths below. A `Mount` that has been dropped refuses to have files removed.
     _directory: TempDir,
-    data: PathBuf,
+    mount_point: PathBuf,
+    pub data: PathBuf,
     sockets: PathBuf,
     configuration: PathBuf,
     _janitor: Child,
 }
 
 impl<'a> Supervisor<'a> {
-    /// Fails if PostgreSQL refuses a setting.
-    pub async fn new(args: &'a Args, installation: &'a Installation) -> Result<Supervisor<'a>> {
-        let (_directory, sockets) = installation.private_directory("socket")?;
-        let (data, file) =
-            (_directory.path().join("data"), _directory.path().join("tidewell.conf"));
-        fs::create_dir(&data)?;
-        fs::write(&file, configuration(&data))?;
+    pub fn new(args: &'a Args, installation: &'a Installation) -> Result<Supervisor<'a>> {
+        let (_directory, sockets) = installation.private_directory(SOCKETS)?;
+        let (mount_point, file) =
+            (_directory.path().join("mount"), _directory.path().join("tidewell.conf"));
+        let data = mount_point.join(DATA_DIRECTORY);
+        fs::create_dir(&mount_point)?;
+        fs::write(&file, configuration(&data, &args.settings)?)?;
         fs::set_permissions(&file, fs::Permissions::from_mode(0o644))?;
         let _janitor = start_janitor(_directory.path()).context("cannot run sh")?;
-        let supervisor = Supervisor {
+        Ok(Supervisor {
             args,
             installation,
             _directory,
+            mount_point,
             data,
             sockets,
             configuration: file,
             _janitor,
-        };
-        output_of(supervisor.postgres(&[]).args(["-C", "port"])).await?;
-        Ok(supervisor)
+        })
     }
 
-    /// Runs until PostgreSQL has stopped and everything is durable. The `label` is stored once
-    /// PostgreSQL has started.
-    pub async fn run(
-        &self,
-        files: &FileSystem,
-        lineage: Lineage,
-        label: Option<Label>,
-    ) -> Result<()> {
+    /// Runs until PostgreSQL has stopped and everything is durable.
+    pub async fn run(&self, files: &FileSystem, lineage: Lineage, signals: &Signals) -> Result<()> {
         self.wait_for_address().await?;
-        let shutdown = shutdown_token()?;
-        lineage.isolate(files).await?;
-        let mut settings = Vec::new();
-        if lineage == Lineage::Past {
-            settings.push("default_transaction_read_only=on");
-        }
-        if lineage.needs_timeline(files).await? && self.has_timelines(files).await? {
-            files.append_to_file("recovery.signal", b"").await?;
-            settings.extend(NEW_TIMELINE);
-        }
+        let mut failed_replays = 0;
         loop {
+            let settings = lineage.before_each_start(files).await?;
+            repair(self, files).await?;
+            let is_replaying = is_standby(files).await?;
+            let _stop_is_ours = signals.defer_stop().await;
             let mount = self.mount(files)?;
-            let mut postmaster = self.spawn(&settings)?;
-            let mut was_ready = false;
+            let mut postmaster = spawn(self.postgres(&[], &settings).stdout(io::stderr()))?;
+            let mut ready_at = None;
             let announce = async |pid| {
-                self.announce(files, pid, label.as_ref()).await?;
-                was_ready = true;
+                self.announce(files, pid).await?;
+                ready_at = Some(Instant::now());
                 Ok(())
             };
-            let status = watch(&mut postmaster, files, &shutdown, announce).await;
+            let status = watch(&mut postmaster, files, signals, announce).await;
             kill_orphans(&self.data);
             drop(mount);
             let status = status?;
@@ -107,23 +102,21 @@ impl<'a> Supervisor<'a> {
                 return Ok(());
             }
             files.save().await?;
+            let was_brief = ready_at.is_some_and(|at| at.elapsed() < BRIEF_RUN);
+            let is_replaying = is_replaying && is_standby(files).await?;
+            failed_replays = if is_replaying && was_brief { failed_replays + 1 } else { 0 };
             // Only a postmaster that ended by itself has waited for its children.
-            let may_restart = was_ready && status.code().is_some() && !shutdown.is_cancelled();
+            let may_restart = ready_at.is_some()
+                && status.code().is_some()
+                && !signals.shutdown.is_cancelled()
+                && failed_replays < MOST_FAILED_REPLAYS;
             ensure!(may_restart, "PostgreSQL has failed ({status}), and its log says why");
             tracing::warn!("PostgreSQL has crashed, and starts again on a new mount");
         }
     }
 
-    fn mount(&self, files: &FileSystem) -> Result<Mount> {
-        Ok(files.mount(&self.data, self.installation.owner)?)
-    }
-
-    /// With `wal_level=minimal`, nobody can follow the WAL, and PostgreSQL begins no timeline.
-    async fn has_timelines(&self, files: &FileSystem) -> Result<bool> {
-        let _mount = self.mount(files)?;
-        let mut command = self.installation.command("pg_controldata");
-        let control = output_of(command.env("LC_ALL", "C").arg(&self.data)).await?;
-        Ok(!control.lines().any(|line| line.starts_with("wal_level") && line.ends_with("minimal")))
+    pub fn mount(&self, files: &FileSystem) -> Result<Mount> {
+        Ok(files.mount(&self.mount_point, self.installation.owner)?)
     }
 
     fn port(&self) -> u16 {
@@ -131,14 +124,15 @@ impl<'a> Supervisor<'a> {
     }
 
     /// The primary that has just been fenced may still be listening there.
-    async fn wait_for_address(&self) -> Result<()> {
+    pub async fn wait_for_address(&self) -> Result<()> {
         let Some(address) = self.args.listen else { return Ok(()) };
         let is_in_use = |why: &io::Error| why.kind() == io::ErrorKind::AddrInUse;
         let bound = acquire_when_released(|| TcpListener::bind(address), is_in_use).await;
         bound.map(drop).with_context(|| format!("cannot listen at {address}"))
     }
 
-    fn postgres(&self, settings: &[&str]) -> Command {
+    /// PostgreSQL with these flags. The `settings` override all others.
+    pub fn postgres(&self, flags: &[&str], settings: &[&str]) -> Command {
         let host = self.args.listen.map(|address| address.ip().to_string()).unwrap_or_default();
         let places = [
             format!("config_file={}", self.configuration.display()),
@@ -147,34 +141,23 @@ impl<'a> Supervisor<'a> {
             format!("listen_addresses={host}"),
             format!("port={}", self.port()),
         ];
-        let given = self.args.settings.iter().map(|setting| &setting.0);
-        let all = settings.iter().copied().chain(given.chain(&places).map(String::as_str));
+        let given = self.args.settings.iter().map(|it| format!("{}={}", it.name, it.value));
+        let fixed = REQUIRED.iter().chain(settings).map(|setting| setting.to_string());
         let mut command = self.installation.command("postgres");
-        command.arg("-D").arg(&self.data).args(all.chain(REQUIRED).flat_map(|it| ["-c", it]));
+        command.args(flags).arg("-D").arg(&self.data);
+        command.args(given.chain(places).chain(fixed).flat_map(|it| ["-c".into(), it]));
         command
     }
 
-    /// This must be called on the main thread, whose end is what the kernel signals.
-    fn spawn(&self, settings: &[&str]) -> Result<Child> {
-        let mut command = self.postgres(settings);
-        #[allow(unsafe_code, reason = "only the child can ask to end with its parent")]
-        // SAFETY: Between the fork and the exec, this makes one system call and allocates nothing.
-        unsafe {
-            command.pre_exec(|| Ok(set_parent_process_death_signal(Some(STOP_AT_ONCE))?));
-        }
-        command.stdout(io::stderr()).spawn().context("cannot start PostgreSQL")
-    }
-
     /// Waits until the postmaster takes connections, and prints how to reach it.
-    async fn announce(&self, files: &FileSystem, pid: Pid, label: Option<&Label>) -> Result<()> {
+    async fn announce(&self, files: &FileSystem, pid: Pid) -> Result<()> {
+        // The second is as far as a standby gets with `hot_standby=off`.
         let is_ready = |file: Vec<u8>| {
-            file.starts_with(format!("{pid}\n").as_bytes()) && file.ends_with(b"\nready   \n")
+            file.starts_with(format!("{pid}\n").as_bytes())
+                && (file.ends_with(b"\nready   \n") || file.ends_with(b"\nstandby \n"))
         };
         while !files.read_file("postmaster.pid").await?.is_some_and(is_ready) {
             sleep(START_POLL).await;
-        }
-        if let Some(label) = label.filter(|&label| files.label().as_ref() != Some(label)) {
-            files.set_label(label.clone()).await?;
         }
         let escape = |byte: &u8| match byte {
             b'/' | b'-' | b'.' | b'_' => char::from(*byte).to_string(),
@@ -193,25 +176,40 @@ impl<'a> Supervisor<'a> {
     }
 }
 
+/// This must be called on the main thread, whose end is what the kernel signals.
+pub fn spawn(postgres: &mut Command) -> Result<Child> {
+    #[allow(unsafe_code, reason = "only the child can ask to end with its parent")]
+    // SAFETY: Between the fork and the exec, this makes one system call and allocates nothing.
+    unsafe {
+        postgres.pre_exec(|| Ok(set_parent_process_death_signal(Some(STOP_AT_ONCE))?));
+    }
+    postgres.spawn().context("cannot start PostgreSQL")
+}
+
 /// Returns only once the postmaster has ended, whatever the reason.
 async fn watch(
     postmaster: &mut Child,
     files: &FileSystem,
-    shutdown: &CancellationToken,
+    signals: &Signals,
     announce: impl AsyncFnOnce(Pid) -> Result<()>,
 ) -> Result<ExitStatus> {
     let pid = postmaster.id().and_then(|id| Pid::from_raw(id as i32)).context("no process id")?;
     let stop_when_asked = async {
-        shutdown.cancelled().await;
+        signals.shutdown.cancelled().await;
         _ = kill_process(pid, STOP_CLEANLY);
         std::future::pending().await
     };
     let fail = async {
         announce(pid).await?;
-        bail!(files.failure().await)
+        // Any earlier, the signal could meet a postmaster that does not handle it yet.
+        loop {
+            signals.reload().await;
+            _ = kill_process(pid, Signal::HUP);
+        }
     };
     let failure: Result<ExitStatus> = tokio::select! {
         biased;
+        failure = files.failure() => Err(failure.into()),
         failure = fail => failure,
         status = postmaster.wait() => return Ok(status?),
         failure = watchdog::guard(pid, files) => failure,
@@ -228,8 +226,8 @@ async fn watch(
 /// is killed. FUSE's own `auto_unmount` leaves the mount if it looks while the connection is closing.
 fn start_janitor(directory: &Path) -> io::Result<Child> {
     // PostgreSQL removes its socket meanwhile, which would stop an `rm` without `-f`.
-    let script = r#"read -r _; fusermount3 -uz "$1/data"; rmdir "$1/data" && rm -rf "$1""#;
-    let mut sh = Command::new("sh");
+    let script = r#"read -r _; fusermount3 -uz "$1/mount"; rmdir "$1/mount" && rm -rf "$1""#;
+    let mut sh = command_without_keys("sh");
     sh.args(["-c", script, "tidewell-janitor"]).arg(directory).process_group(0);
     sh.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
 }

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, symlink};
 
 use tidewell_local::Port;
+use tokio::process::Command;
 
 use crate::rig::{Rig, outcome, program};
 use crate::shell::Site;
@@ -48,6 +49,19 @@ async fn files_and_unlogged_tables_outlast_a_stop_and_temporary_ones_never_reach
     assert_eq!(fs::read_dir(&directory).unwrap().count(), names.len() - 1);
     assert_eq!(fs::read(directory.join("1")).unwrap(), [b"o", &[0; 49_999][..], b"new"].concat());
     assert_eq!(postgres.sql("TABLE kept").await, "7");
+    postgres.stop().await;
+}
+
+#[tokio::test]
+async fn emptying_the_temporary_directory_removes_nothing_from_the_database() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop").await;
+    postgres.sql("CREATE TABLE orders AS SELECT 'tea' AS item").await;
+    let mut clean = Command::new("sh");
+    outcome(clean.args(["-c", "rm -r *"]).current_dir(&rig.scratch)).await.unwrap_err();
+    postgres.stop().await;
+    let postgres = rig.start("shop").await;
+    assert_eq!(postgres.sql("TABLE orders").await, "tea");
     postgres.stop().await;
 }
 

@@ -2,6 +2,7 @@
 //!
 //! `TIDEWELL_POSTGRES_BIN` chooses another PostgreSQL.
 
+mod copies;
 mod crashes;
 mod damage;
 mod files;
@@ -9,10 +10,13 @@ mod fixture;
 mod history;
 mod lease;
 mod limits;
+mod process;
+mod recovery;
 mod refusals;
 mod rig;
 #[allow(dead_code, reason = "the tests of the other commands use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;
+mod starts;
 mod syncs;
 mod transfer;

@@ -51,6 +51,24 @@ impl Rig {
         postgres
     }
 
+    /// `tidewell postgres` must fail with these arguments, and log these words.
+    pub async fn refuses(&self, arguments: &str, words: &str) {
+        let mut process = self.shell().spawn(&format!("postgres {arguments}"));
+        let ready = timeout(FOR_EVER, lines(process.stdout.take()).next_line()).await.unwrap();
+        assert_eq!(ready.unwrap(), None, "{arguments}");
+        let output = process.wait_with_output().await.unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && log.contains(words), "{arguments}: {log}");
+    }
+
+    /// Makes a tenant a standby of a running server, and does not start it.
+    pub async fn make_standby(&self, tenant: &str, source: &Postgres) {
+        let backup = self.scratch.path().join(tenant);
+        let mut copy = program("pg_basebackup");
+        outcome(copy.args(["-NRc", "fast", "-d", &source.url, "-D"]).arg(&backup)).await.unwrap();
+        self.shell().text(&format!("postgres {tenant} --import {}", backup.display())).await;
+    }
+
     pub async fn durable_lsn(&self, tenant: &str) -> u64 {
         self.state(tenant, "durable_lsn").await
     }
@@ -93,6 +111,20 @@ impl Postgres {
         self.url = next_line(&mut self.output, "ready ").await;
         self.data = self.sql("SHOW data_directory").await.into();
         self.postmaster = self.lock_file()[0].parse().unwrap();
+    }
+
+    /// Waits until the command prints `ready` again, or ends.
+    pub async fn restarts(&mut self) -> bool {
+        timeout(FOR_EVER, self.output.next_line()).await.unwrap().unwrap().is_some()
+    }
+
+    pub async fn timeline(&self) -> u32 {
+        self.sql("SELECT timeline_id FROM pg_control_checkpoint()").await.parse().unwrap()
+    }
+
+    /// Waits until a query gives this answer.
+    pub async fn comes_to(&self, query: &str, answer: &str) {
+        eventually(query, async || self.try_sql(query).await.as_deref() == Ok(answer)).await;
     }
 
     /// The lines of `postmaster.pid`.
@@ -140,9 +172,9 @@ impl Postgres {
         // Each of PostgreSQL's processes keeps the log open.
         timeout(FOR_EVER, self.collector).await.unwrap().unwrap();
         eventually("the postmaster ends", async || has_ended(self.postmaster)).await;
-        eventually("the mount ends", async || !is_mounted(&self.data)).await;
-        eventually("its directory is removed", async || !self.data.parent().unwrap().exists())
-            .await;
+        let directory = self.data.ancestors().nth(2).unwrap();
+        eventually("the mount ends", async || !is_mounted(directory)).await;
+        eventually("its directory is removed", async || !directory.exists()).await;
         assert_eq!(status.code(), code);
         assert!(self.log.lock().unwrap().contains(words), "the log lacks {words:?}");
     }

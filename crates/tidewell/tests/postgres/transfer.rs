@@ -3,10 +3,13 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 
+use rustix::process::Signal;
+use tidewell_emulator::{Control, Hold, Method};
+use tidewell_local::Node;
 use tokio::process::Command;
 
 use crate::rig::{Rig, outcome, program};
-use crate::shell::Site;
+use crate::shell::{Site, eventually, signal};
 
 #[tokio::test]
 async fn a_running_database_is_exported_changed_on_a_local_disk_and_imported() {
@@ -50,4 +53,79 @@ async fn a_running_database_is_exported_changed_on_a_local_disk_and_imported() {
     let imported = rig.start("imported").await;
     assert_eq!(imported.sql("SELECT count(*), sum(n) FROM orders").await, "100001|5000050007");
     imported.stop().await;
+}
+
+#[tokio::test]
+async fn an_import_that_would_leave_settings_behind_is_refused() {
+    let rig = Rig::new(Site::new(1).await);
+    let (shell, copy) = (rig.shell(), rig.scratch.path().join("copy"));
+    rig.start("shop").await.stop().await;
+    shell.text(&format!("postgres shop --export {}", copy.display())).await;
+    let import = format!("postgres imported --import {}", copy.display());
+    fs::remove_file(copy.join("postgresql.conf")).unwrap();
+    shell.fails(&import, "has no postgresql.conf").await;
+    fs::write(copy.join("postgresql.conf"), "# include 'a'\ninclude_dir = 'conf.d' # b").unwrap();
+    shell.fails(&import, "include_dir = 'conf.d', which is missing").await;
+    fs::create_dir(copy.join("conf.d")).unwrap();
+    for (line, complaint) in [
+        ("include_if_exists '/etc/zone.conf'", "leads out"),
+        ("INCLUDE='../../zone.conf'", "leads out"),
+        ("hba_file = '/etc/pg_hba.conf'", "a place on this machine"),
+    ] {
+        fs::write(copy.join("conf.d/more.conf"), line).unwrap();
+        shell.fails(&import, complaint).await;
+    }
+    fs::write(copy.join("conf.d/more.conf"), "include '../zone.conf'").unwrap();
+    fs::write(copy.join("zone.conf"), "timezone = 'Europe/Berlin'").unwrap();
+    shell.text(&import).await;
+    let imported = rig.start("imported").await;
+    assert_eq!(imported.sql("SHOW timezone").await, "Europe/Berlin");
+    imported.stop().await;
+}
+
+#[tokio::test]
+async fn an_import_that_was_sorted_by_another_library_starts_only_once_that_is_accepted() {
+    let rig = Rig::new(Site::new(1).await);
+    let (shell, copy) = (rig.shell(), rig.scratch.path().join("copy"));
+    let postgres = rig.start("shop").await;
+    let set_up = "CREATE COLLATION names (provider = icu, locale = 'cs', version = '0.1')
+        CREATE TABLE people (name text COLLATE names PRIMARY KEY)";
+    postgres.sql(set_up).await;
+    postgres.stop().await;
+    shell.text(&format!("postgres shop --export {}", copy.display())).await;
+    shell.text(&format!("postgres imported --import {}", copy.display())).await;
+    for arguments in ["imported", "imported --at now", "imported"] {
+        rig.refuses(arguments, "the collation names has version 0.1 in the database postgres")
+            .await;
+    }
+    rig.start("imported --accept-collation").await.stop().await;
+    rig.start("imported").await.stop().await;
+}
+
+#[tokio::test]
+async fn an_export_and_a_first_start_that_are_stopped_leave_nothing() {
+    let rig = Rig::new(Site::new(1).await);
+    let (shell, scratch) = (rig.shell(), rig.scratch.path());
+    let names = || fs::read_dir(scratch).unwrap().count();
+    let store = Control::new(&rig.site.cluster.url_of(Node::Emulator)).unwrap();
+    let mut first = shell.spawn("postgres other");
+    let is_new = |entry: fs::DirEntry| entry.path().join("new").exists();
+    eventually("initdb", async || fs::read_dir(scratch).unwrap().flatten().any(is_new)).await;
+    signal(first.id().unwrap(), Signal::TERM);
+    first.wait().await.unwrap();
+    eventually("the start has left nothing", async || names() == 0).await;
+
+    let postgres = rig.start("shop").await;
+    postgres.sql("CREATE TABLE orders AS SELECT generate_series(1, 100000)").await;
+    postgres.stop().await;
+    // Only what opens the database is cached, so the export waits for the store once it copies.
+    shell.text("tenant compact shop").await;
+    shell.text("tenant evict shop").await;
+    shell.fails(&format!("postgres shop --export {}", scratch.display()), "exists").await;
+    let reads = store.hold(Hold::before(Method::Get, "objects/shop/")).await.unwrap();
+    let mut export = shell.spawn(&format!("postgres shop --export {}/copy", scratch.display()));
+    eventually("the export has begun", async || names() == 1).await;
+    signal(export.id().unwrap(), Signal::TERM);
+    assert_eq!((export.wait().await.unwrap().code(), names()), (Some(1), 0));
+    store.release(reads).await.unwrap();
 }

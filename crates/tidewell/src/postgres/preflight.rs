@@ -1,0 +1,78 @@
+//! Finds what would make a start fail, before that start fences a primary that works.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, bail};
+use tidewell_postgres::FileSystem;
+
+use super::control::Control;
+use super::installation::output_of;
+use super::supervisor::{SOCKETS, Supervisor, spawn};
+
+/// No version that a tenant can hold will recover beside this file. The postmaster has by then read
+/// its settings and access rules, loaded its libraries and keys, and made its memory and its socket.
+const STOP_FILE: &str = "recovery.conf";
+/// A rehearsal leaves no trace, and has its complaints on standard error.
+const UNSEEN: [&str; 6] = [
+    "listen_addresses=",
+    "external_pid_file=/dev/null/none",
+    "logging_collector=off",
+    "log_destination=stderr",
+    "log_min_messages=warning",
+    "fsync=off",
+];
+
+/// Checks what needs no database.
+pub async fn check_flags(supervisor: &Supervisor<'_>) -> Result<()> {
+    output_of(supervisor.postgres(&[], &[]).args(["-D", "/", "-C", "port"])).await?;
+    let Some(address) = supervisor.args.listen else { return Ok(()) };
+    match TcpListener::bind(address) {
+        Ok(_) => Ok(()),
+        Err(why) if why.kind() != ErrorKind::AddrInUse => {
+            Err(why).with_context(|| format!("cannot listen at {address}"))
+        }
+        Err(_) if has_server_at(supervisor.args.tenant.as_str(), address.port())? => Ok(()),
+        Err(_) => supervisor.wait_for_address().await,
+    }
+}
+
+/// Whether another command on this machine serves the tenant at the port, which the fence will free.
+fn has_server_at(tenant: &str, port: u16) -> Result<bool> {
+    let has_socket = |mount_point: &str| {
+        let mount_point = mount_point.replace("\\040", " ");
+        Path::new(&mount_point).with_file_name(SOCKETS).join(format!(".s.PGSQL.{port}")).exists()
+    };
+    let mounts = fs::read("/proc/self/mounts")?;
+    Ok(String::from_utf8_lossy(&mounts).lines().any(|line| {
+        matches!(Vec::from_iter(line.split(' '))[..], [name, mount_point, "fuse.tidewell", ..]
+            if name == tenant && has_socket(mount_point))
+    }))
+}
+
+/// Starts PostgreSQL as far as its recovery, if a server may be running that the fence would stop.
+/// The `files` must be of the past, since they are changed.
+pub async fn rehearse(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
+    if !Control::read(files).await?.may_be_running() {
+        return Ok(());
+    }
+    files.append_to_file(STOP_FILE, b"").await?;
+    let mount = supervisor.mount(files)?;
+    let mut command = supervisor.postgres(&[], &UNSEEN);
+    let postmaster = spawn(command.stdout(Stdio::null()).stderr(Stdio::piped()))?;
+    let log = tokio::select! {
+        biased;
+        failure = files.failure() => bail!(failure),
+        output = postmaster.wait_with_output() => output?.stderr,
+    };
+    drop(mount);
+    let log = String::from_utf8_lossy(&log);
+    if !log.contains(STOP_FILE) {
+        let tenant = &supervisor.args.tenant;
+        bail!("PostgreSQL cannot start like this, so {tenant} is left as it is:\n{}", log.trim());
+    }
+    Ok(files.remove_file(STOP_FILE)?)
+}
