@@ -104,4 +104,4 @@ fallback to `sqlite3_trace_v2`, and the search of each statement's text.
 A program can replace the authorizer, remove the hook and prepare the pragma, all while a tenant is locked. SQLite then
 calls neither the tenant's file nor a hook of the extension before the stale row: `sqlite3PagerSharedLock` does nothing
 for a pager that has kept its lock. Only the lack of a cache would force a call, and the first table says why that is
-not enough. This is assumption D of the guarantees.
+not enough. That proved [wrong for every page but the first](bugs/sqlite-replaced-hooks-kept-a-snapshot.md). The rest is assumption D of the guarantees.

@@ -29,13 +29,12 @@ finds a difference, whether it was beginning a statement or checking a failed on
 `PRAGMA writable_schema`, and works in a transaction that has written another database.
 
 If the lock fails while no statement is running, the extension grants it on a decoy, which is only a header with a random
-cookie. SQLite then loads the schema again, and there it reports the failure. A backup takes such a lock too, and fails at
-the decoy's second page.
+cookie. SQLite then loads the schema again, and there it reports the failure. A backup took such a lock too, [which was a bug](sqlite-backup-copied-the-decoy.md).
 
 ## The tests
 
 `a_survivors_first_statement_goes_by_the_new_schema` and `a_connection_that_cannot_reach_its_tenant_does_not_deny_a_new_table`,
-in `crates/tidewell/tests/sqlite/expiry.rs`.
+in `expiry.rs` and `unreadable.rs` of `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 

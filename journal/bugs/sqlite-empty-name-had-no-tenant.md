@@ -50,8 +50,7 @@ name. So the connection needs a second hook. Only the last of these was built.
 | A progress handler | To see a short statement, it would have to run every few instructions. |
 | **A trace hook at each statement's start** | It can interrupt the statement before that has any effect. |
 
-The hook goes only into a vacant place. To learn that, the extension clears the hooks, and puts back any word of the connection
-that has changed. While the extension's authorizer is in force, the hook returns at once. Otherwise it looks at the name of an
+The hook goes only into a vacant place. [A probe](sqlite-undid-an-interrupt.md) tells whether it is. While the extension's authorizer is in force, the hook returns at once. Otherwise it looks at the name of an
 `ATTACH`, with its parameters filled in, and at the attached databases before each write. The test is
 `a_programs_own_authorizer_lets_no_commit_go_to_a_name_without_a_tenant`.
 
@@ -72,3 +71,8 @@ can take. These designs were weighed by reading, and only the last was built.
 | **Accept `file:/NAME`** | With the slash, an empty name is neither temporary nor in memory, so SQLite calls the VFS. It helps only programs that write it. |
 
 The test is `a_name_after_a_slash_is_a_tenants_or_is_refused_without_any_hook`.
+
+A second reading, of SQLite 3.55, found no better way. A third hook could be replaced like the others, and the commit hook's context is
+one that a driver may take for its own. A size of the VFS's files that is negative would fail the allocation, but would corrupt memory for
+names that have a tenant. To refuse every name without a slash would break most programs, and still not this `ATTACH`.
+`a_name_without_a_slash_is_refused_although_the_program_has_taken_both_hooks` is expected to fail.

@@ -24,13 +24,18 @@ Nothing.
 
 ## What remains
 
-Two more I/O errors are cautious, and lose nothing. Their fixes were weighed by reading SQLite's source, and not built.
+One more I/O error is cautious, and loses nothing. Its fixes were weighed by reading SQLite's source, and not built.
 
 - **A later tenant that has spilled is overtaken.** SQLite already has its exclusive lock, and next calls it when an
   earlier database has been synced. "Busy" would then leave a transaction open that can corrupt that database. An
   earlier tenant could check on its behalf, for a round trip in each commit, but an earlier plain file cannot.
   `a_later_tenant_that_has_spilled_and_is_overtaken_is_busy` is expected to fail.
-- **`PRAGMA journal_mode=OFF` reaches attached tenants,** which then refuse to commit. To set the mode back at a lock
-  can make SQLite load the schema through the pager that is taking that lock. To carry the pragma out in the
-  authorizer would take the journal from the program's files even if the statement is never run.
-  `a_plain_main_database_without_a_journal_leaves_a_tenant_writable` is expected to fail.
+
+## Without a journal
+
+`PRAGMA journal_mode=OFF` on a plain main database reaches attached tenants, which then refused to commit. The statement hook now sets
+their mode back as such a pragma ends, for a look at each statement's first word. The test is
+`a_plain_main_database_without_a_journal_leaves_a_tenant_writable`. The refusal stays for a connection without that hook.
+
+To set the mode back at a lock can make SQLite load the schema through the pager that is taking that lock. To carry the pragma out in the
+authorizer would take the journal from the program's files even if the statement is never run.

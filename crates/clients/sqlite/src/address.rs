@@ -22,6 +22,10 @@ pub struct Address {
     pub tenant: TenantName,
     pub url: String,
     pub token: Option<TokenSource>,
+    /// The name's `token_file`, unless the environment names the same.
+    pub own_token_file: Option<PathBuf>,
+    /// The program has said that its SQL may choose a token.
+    is_sql_trusted: bool,
     /// The name has a `token_file` that is not meant for its `url`, and so goes without.
     pub is_token_file_withheld: bool,
     /// The authorities that may certify the cluster. `None`: the machine's.
@@ -40,12 +44,10 @@ pub enum TokenSource {
     File(PathBuf),
 }
 
-impl TokenSource {
-    /// The program may change its directory. Links stay unresolved, since a renewal often swaps one.
-    fn file(name: String) -> Result<TokenSource, Failure> {
-        let unfit = |why| Failure::BadAddress(format!("the token file {name:?}: {why}"));
-        path::absolute(&name).map(TokenSource::File).map_err(unfit)
-    }
+/// The program may change its directory. Links stay unresolved, since a renewal often swaps one.
+fn absolute(token_file: String) -> Result<PathBuf, Failure> {
+    let unfit = |why| Failure::BadAddress(format!("the token file {token_file:?}: {why}"));
+    path::absolute(&token_file).map_err(unfit)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,22 +99,37 @@ impl Address {
             None => is_among(&url, &own_url),
         };
         let is_token_file_withheld = token_file.is_some() && !is_meant;
-        let token = match (token_file, environment("TIDEWELL_TOKEN")) {
+        let (given, usual_file) =
+            (environment("TIDEWELL_TOKEN"), environment("TIDEWELL_TOKEN_FILE"));
+        let usual_file = usual_file.filter(|_| given.is_none()).map(absolute).transpose()?;
+        let token_file = token_file.map(absolute).transpose()?;
+        let own_token_file = token_file.filter(|it| Some(it) != usual_file.as_ref());
+        let token = match (own_token_file.clone().or(usual_file), given) {
             _ if !is_meant => None,
-            (Some(file), _) => Some(TokenSource::file(file)?),
+            (Some(file), _) => Some(TokenSource::File(file)),
             (_, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
-            (_, None) => environment("TIDEWELL_TOKEN_FILE").map(TokenSource::file).transpose()?,
+            (_, None) => None,
         };
         Ok(Address {
             tenant: name.parse()?,
             url,
             token,
+            own_token_file,
+            is_sql_trusted: environment("TIDEWELL_TRUSTED_SQL").is_some_and(|it| it == "true"),
             is_token_file_withheld,
             tls_ca: tls_ca.map(PathBuf::from),
             past: past.pop(),
             timeout: Duration::from_secs(timeout_seconds.max(1).into()),
             cache_pages: usize::from(cache_mb.max(1)) * ((1 << 20) / PAGE_BYTES),
         })
+    }
+
+    /// Whether a statement may open this name on a connection to `main`, which is `None` for a plain
+    /// database. It gets no token but the one with which the program has opened that connection.
+    pub fn may_be_attached_to(&self, main: Option<&Address>) -> bool {
+        self.token.is_none()
+            || self.is_sql_trusted
+            || self.own_token_file.as_ref() == main.and_then(|it| it.own_token_file.as_ref())
     }
 }
 

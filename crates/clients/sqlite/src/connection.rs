@@ -24,7 +24,7 @@ use crate::database::{Database, Intent};
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::index_prefetch::IndexPrefetch;
-use crate::layout::{HEADER_PAGE, WAL_FLAGS, is_in_wal_mode, page_bytes};
+use crate::layout::{HEADER_PAGE, WAL_FLAGS, is_in_wal_mode, page_bytes, schema_cookie};
 use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
@@ -38,6 +38,9 @@ const NO_VERSION: u8 = 0xfe;
 
 /// This is well below the size at which a draft spills, or the two together would take 200 MB.
 const LARGE_JOURNAL_BYTES: usize = 16 << 20;
+
+/// SQLite cannot serialize a larger file.
+const LARGEST_ALLOCATION_BYTES: u64 = 1 << 31;
 
 /// SQLite's locks, as far as they differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +92,10 @@ pub struct Connection {
     has_entry: bool,
     /// SQLite has announced that the open transaction overwrites the whole file, as a `VACUUM` does.
     pub overwrites_file: bool,
+    /// The schema cookie that SQLite has last read or written.
+    pub last_cookie: u32,
+    /// The whole file is pinned, and SQLite has not read it yet. Drivers first ask only for its size.
+    keeps_pins: bool,
 }
 
 impl Connection {
@@ -111,6 +118,8 @@ impl Connection {
             stage: Stage::Open,
             has_entry: false,
             overwrites_file: false,
+            last_cookie: 0,
+            keeps_pins: false,
         })
     }
 
@@ -145,9 +154,34 @@ impl Connection {
         if to == Lock::None {
             self.database.snapshot.pipeline.clear();
             self.index_prefetch.end_transaction();
+            if !mem::take(&mut self.keeps_pins) {
+                self.database.snapshot.unpin();
+            }
             self.database.is_cache_stale |= mem::take(&mut self.is_doomed);
         }
         self.lock = self.lock.min(to);
+    }
+
+    /// Fetches the whole file, if that is locked, so that no read of this transaction can fail.
+    pub fn pin_file(&mut self) -> Result<(), Failure> {
+        if self.lock == Lock::None {
+            return Ok(());
+        }
+        let bytes = self.file_bytes()?;
+        if bytes <= LARGEST_ALLOCATION_BYTES {
+            self.fetch(|this| this.runtime.block_on(this.database.snapshot.pin(bytes)))?;
+        }
+        self.keeps_pins = true;
+        Ok(())
+    }
+
+    pub fn is_past(&self) -> bool {
+        self.database.is_past
+    }
+
+    /// Whether the tenant is known to be gone, and no restored one has taken its place.
+    pub fn is_gone_for_good(&self) -> bool {
+        self.runtime.block_on(self.database.is_gone_for_good())
     }
 
     /// The position that the open transaction reads, or that the next one would.
@@ -209,7 +243,11 @@ impl Connection {
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
         })?;
+        if offset == 0 {
+            self.last_cookie = schema_cookie(buffer);
+        }
         if offset > VERSION_OFFSET && length > 0 {
+            self.keeps_pins = false;
             let number = offset / buffer.len() as u64 + 1;
             let snapshot = &mut self.database.snapshot;
             self.runtime.block_on(self.index_prefetch.on_read(
@@ -230,6 +268,9 @@ impl Connection {
             self.database.is_cache_stale = true;
         }
         let data = &*data;
+        if offset == 0 {
+            self.last_cookie = schema_cookie(data);
+        }
         self.written_bytes += data.len();
         self.change(|this| {
             if this.stage == Stage::Committed {

@@ -34,6 +34,11 @@ pub enum Failure {
     ReadOnly,
     #[error("{0}")]
     BadAddress(String),
+    #[error(
+        "an attached tenant must have the main database's token_file, or like it have none; \
+         open it on a connection of its own, or set TIDEWELL_TRUSTED_SQL=true"
+    )]
+    ForeignToken,
     #[error("the commit at {0} may or may not have happened: {1}")]
     InDoubt(Lsn, Error),
     #[error("a crash or a rollback of the tenant has given up the history that was being read")]
@@ -89,6 +94,16 @@ impl Failure {
     /// Whether the horizon has passed the position that was read.
     pub fn is_expiry(&self) -> bool {
         matches!(self, Failure::Cluster(error) if error.code == ErrorCode::BelowHorizon)
+    }
+
+    /// Whether it says that the tenant has been deleted or replaced.
+    pub fn is_gone(&self) -> bool {
+        match self {
+            Failure::Gone(_) => true,
+            Failure::InDoubt(_, error) => error.code == ErrorCode::NoSuchTenant,
+            Failure::AfterOthers(failure) => failure.is_gone(),
+            _ => false,
+        }
     }
 
     /// The same failure in a `COMMIT` that other databases may have carried out already. SQLite

@@ -65,6 +65,10 @@ pub const CHANGE_COUNTER: Range<usize> = 24..28;
 /// Where the header counts changes of the schema.
 const SCHEMA_COOKIE: Range<usize> = 40..44;
 
+pub fn schema_cookie(header: &[u8]) -> u32 {
+    header.get(SCHEMA_COOKIE).and_then(|it| it.try_into().ok()).map_or(0, u32::from_be_bytes)
+}
+
 pub fn shift_schema_cookie(header: &mut [u8], by: u32) {
     if let Some(cookie) = header.get_mut(SCHEMA_COOKIE).and_then(|it| it.first_chunk_mut()) {
         *cookie = u32::from_be_bytes(*cookie).wrapping_add(by).to_be_bytes();

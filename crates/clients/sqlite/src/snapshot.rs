@@ -204,15 +204,18 @@ impl Snapshot {
         pinned.or_else(|| self.cache.get(&number))
     }
 
-    /// Fetches the first `bytes` of the file, so that no read of them can fail. It unpins the rest.
+    /// Fetches the first `bytes` of the file, so that no read of them can fail.
     pub async fn pin(&mut self, bytes: u64) -> Result<(), Failure> {
         let last = last_page(bytes).max(HEADER_PAGE);
-        self.pinned.truncate(last.0 as usize);
         for number in HEADER_PAGE.0 + self.pinned.len() as u64..=last.0 {
             let page = self.page(PageNo(number)).await?;
             self.pinned.push(page);
         }
         Ok(())
+    }
+
+    pub fn unpin(&mut self) {
+        self.pinned.clear();
     }
 
     pub async fn page(&mut self, number: PageNo) -> Result<Arc<Page>, Failure> {

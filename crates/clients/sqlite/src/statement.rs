@@ -11,6 +11,16 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
+pub fn checks_integrity(sql: &[u8]) -> bool {
+    is_pragma(sql, "integrity_check") || is_pragma(sql, "quick_check")
+}
+
+/// Whether this is a pragma with `name` in it.
+pub fn is_pragma(mut sql: &[u8], name: &str) -> bool {
+    take_word(&mut sql).eq_ignore_ascii_case(b"pragma")
+        && sql.windows(name.len()).any(|it| it.eq_ignore_ascii_case(name.as_bytes()))
+}
+
 /// The statements that open a database by a name.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Opener {

@@ -68,7 +68,7 @@ async fn a_connection_follows_a_restore_but_never_a_new_tenant_of_its_name() {
     assert_eq!(closed.ok(&format!("{REOPEN}\n{ROWS}")).await, "7");
 }
 
-async fn await_storeless(rig: &Rig, is_storeless: bool) {
+pub async fn await_storeless(rig: &Rig, is_storeless: bool) {
     let url = rig.cluster.url() + "/v1/tenants/shop/route";
     let route = async || reqwest::get(&url).await?.json::<RouteAnswer>().await;
     let wait = async {
@@ -133,5 +133,31 @@ async fn while_the_server_is_storeless_a_write_is_refused_for_good_and_reads_go_
     for (name, rows) in [("shop", "1 4"), ("inn", "1 2 4")] {
         let write = format!("PRAGMA busy_timeout=60000;\nINSERT INTO t VALUES (4); {ROWS}");
         assert_eq!(rig.open(name).await.ok(&write).await, format!("60000\n{rows}"));
+    }
+}
+
+#[tokio::test]
+async fn so_is_a_write_that_began_as_a_reader_or_before_the_outage() {
+    const INSERT: &str = "PRAGMA busy_timeout=600000;\nINSERT INTO t VALUES (3);";
+    let rig = Rig::for_sqlite(1).await;
+    // Each would otherwise wait for longer than the test does.
+    let (mut early, mut first) =
+        (rig.open("inn?timeout=600").await, rig.open("shop?timeout=600").await);
+    early.ok("CREATE TABLE t(x); BEGIN IMMEDIATE; INSERT INTO t VALUES (1);").await;
+    first.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    let mut reader = rig.open("shop?timeout=600").await;
+    reader.ok(&format!("CREATE TEMP TABLE scratch(x); {ROWS}")).await;
+    let hold = Hold { limit: Some(1), ..Hold::before(Method::Put, "index/shop") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    first.send("INSERT INTO t VALUES (2);").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    rig.store().set_faults(&outage()).await.unwrap();
+    await_storeless(&rig, true).await;
+    // A connection has two seconds to learn of it.
+    sleep(Duration::from_secs(2)).await;
+
+    for (shell, write) in [(&mut reader, INSERT), (&mut early, "COMMIT;")] {
+        shell.fails(write, BUSY).await;
+        assert!(shell.ok("PRAGMA tidewell_error;").await.contains("cannot reach the object store"));
     }
 }

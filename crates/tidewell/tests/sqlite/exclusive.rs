@@ -2,6 +2,7 @@
 
 use tidewell_emulator::Faults;
 
+use crate::pragmas::NO_JOURNAL;
 use crate::rig::{Rig, eventually, outage};
 use crate::shell::{BUSY, Shell};
 
@@ -185,7 +186,7 @@ async fn what_such_a_transaction_rolls_back_without_a_journal_is_never_committed
     let rig = Rig::for_sqlite(1).await;
     let mut other = create(&rig, "shop").await;
     let mut shell = rig.attach_to_file("shop").await;
-    shell.ok("PRAGMA shop.cache_size=5; PRAGMA journal_mode=OFF;").await;
+    shell.ok(&format!("PRAGMA shop.cache_size=5;\n{NO_JOURNAL}")).await;
     shell.ok(&format!("BEGIN; {LARGE} {EXCLUSIVE} ROLLBACK;")).await;
     assert_eq!(shell.ok(ROWS).await, "1");
     shell.ok("PRAGMA journal_mode=MEMORY; INSERT INTO t VALUES (2);").await;
@@ -198,7 +199,7 @@ async fn nor_is_it_committed_if_sqlite_keeps_the_lock() {
     let rig = Rig::for_sqlite(1).await;
     let mut other = create(&rig, "shop").await;
     let mut shell = rig.attach_to_file("shop").await;
-    shell.ok("PRAGMA shop.cache_size=5; PRAGMA journal_mode=OFF;").await;
+    shell.ok(&format!("PRAGMA shop.cache_size=5;\n{NO_JOURNAL}")).await;
     // This removes the extension's authorizer and hook, so the draft outlasts the rollback.
     shell.ok(&format!("BEGIN; {LARGE}\n.auth off\n.trace off\n{EXCLUSIVE} ROLLBACK;")).await;
     shell.fails(ROWS, "disk I/O error").await;

@@ -307,3 +307,39 @@ print(*db.execute("SELECT a, b FROM t").fetchone())
 "#;
     assert_eq!(run_python(PROGRAM).await, "None 2, ".repeat(3) + &"1 None, ".repeat(3) + "1 None");
 }
+
+/// Within a transaction, a program takes both hooks and asks for exclusive mode. Another then commits,
+/// and this returns what `query` gives twice.
+async fn ask_after_both_hooks_were_replaced(query: &str) -> String {
+    let program = format!(
+        r#"
+db = connect(":memory:")
+db.executescript(f"{{ATTACH}} BEGIN; {{BALANCE}}")
+{OWN_AUTHORIZER}
+db.set_trace_callback(len)
+db.execute(EXCLUSIVE).fetchall()
+db.execute("COMMIT")
+other.executescript("UPDATE account SET balance = 1; PRAGMA user_version = 1")
+for _ in range(2):
+    try:
+        print(*db.execute("{query}").fetchone())
+    except sqlite3.OperationalError:
+        print(db.execute("PRAGMA shop.tidewell_error").fetchone()[0].split(",")[0])
+"#
+    );
+    run_python(&program).await
+}
+
+#[tokio::test]
+async fn a_lock_that_was_kept_unseen_gives_an_error_and_no_old_row() {
+    let answers = ask_after_both_hooks_were_replaced(BALANCE).await;
+    assert_eq!(answers, "this database may be in exclusive mode\n1");
+}
+
+/// An open bug: see `journal/bugs/sqlite-replaced-hooks-kept-a-snapshot.md`.
+#[tokio::test]
+#[should_panic(expected = "an old header")]
+async fn nor_does_it_give_an_old_first_page() {
+    let answers = ask_after_both_hooks_were_replaced("PRAGMA shop.user_version").await;
+    assert!(!answers.contains('0'), "an old header");
+}

@@ -5,6 +5,7 @@ mod attached;
 mod bank;
 mod branches;
 mod databases;
+mod delayed;
 mod endings;
 mod exclusive;
 mod expiry;

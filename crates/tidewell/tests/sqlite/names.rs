@@ -184,3 +184,42 @@ async fn a_trace_hook_from_before_the_loading_stays() {
     shell.ok(&format!(".trace stdout\n.load {}", extension().display())).await;
     assert_eq!(shell.ok("SELECT 7;").await, "SELECT 7;\n7");
 }
+
+/// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
+#[tokio::test]
+#[should_panic(expected = "a commit went to no tenant")]
+async fn a_name_without_a_slash_is_refused_although_the_program_has_taken_both_hooks() {
+    let mut shell = Shell::local_with_extension("", ":memory:".as_ref()).await;
+    shell.ok(".auth off\n.trace off").await;
+    let commit = "ATTACH 'file:?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
+    shell.run(commit).await.expect_err("a commit went to no tenant");
+}
+
+#[tokio::test]
+async fn the_setting_of_the_trace_hook_undoes_no_interrupt() {
+    // The extension's `sqlite3_trace_v2` also interrupts, as another thread could at that moment.
+    const SETUP: &str = r#"
+trace, interrupting = library.sqlite3_trace_v2, []
+trace.argtypes = pointer, ctypes.c_uint, pointer, pointer
+@ctypes.CFUNCTYPE(ctypes.c_int, *trace.argtypes)
+def trace_and_interrupt(db, *arguments):
+    if interrupting:
+        library.sqlite3_interrupt(pointer(db))
+    return trace(db, *arguments)
+REPLACED = {"sqlite3_trace_v2": trace_and_interrupt}
+"#;
+    const PROGRAM: &str = r#"
+import contextlib
+db = connect(":memory:")
+cursor = db.execute("VALUES (1), (2), (3)")
+interrupting.append(True)
+with contextlib.suppress(sqlite3.OperationalError):
+    db.execute("ATTACH 'file:shop?vfs=tidewell' AS shop")
+try:
+    print(cursor.fetchall())
+except sqlite3.OperationalError as error:
+    print(error)
+"#;
+    let said = python::run_with_routines(SETUP, &Rig::for_sqlite(1).await, PROGRAM).await;
+    assert_eq!(said, "interrupted");
+}

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use tidewell_protocol::http::Point;
 use tidewell_types::Lsn;
 use tokio::time::sleep;
 
@@ -79,4 +80,20 @@ async fn a_past_that_is_not_kept_is_refused_and_the_present_still_opens() {
     assert_eq!(rig.open("shop").await.ok("SELECT count(*) FROM sqlite_schema;").await, "2");
     assert_eq!(now.ok("CREATE TABLE c(x); SELECT count(*) FROM sqlite_schema;").await, "3");
     assert_eq!(rig.client.list_tenants().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_connection_to_the_past_answers_nothing_from_its_cache_after_a_restore_or_a_purge() {
+    let (rig, shop) = (Rig::for_sqlite(1).await, "shop".parse().unwrap());
+    rig.open("shop").await.ok("CREATE TABLE t AS SELECT 1 AS x; UPDATE t SET x = 2;").await;
+    let mut past = rig.open("shop?lsn=200").await;
+    assert_eq!(past.ok("SELECT x FROM t;").await, "2");
+    rig.client.restore_tenant_to(&shop, Point::Lsn(Lsn(100))).await.unwrap();
+    for _ in 0..2 {
+        past.fails("SELECT x FROM t;", "disk I/O error").await;
+    }
+    let mut past = rig.open("shop?lsn=100").await;
+    assert_eq!(past.ok("SELECT x FROM t;").await, "1");
+    rig.client.purge_tenant(&shop).await.unwrap();
+    past.fails("SELECT x FROM t;", "disk I/O error").await;
 }

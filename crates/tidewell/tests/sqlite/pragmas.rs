@@ -5,6 +5,8 @@ use tidewell_local::Node;
 use crate::rig::Rig;
 
 const SERVER: Node = Node::Server(0);
+/// The first line takes away the hook by which the extension would give a tenant its journal back.
+pub const NO_JOURNAL: &str = ".trace off\nPRAGMA journal_mode=OFF;";
 
 #[tokio::test]
 async fn a_full_commit_that_changes_nothing_saves_the_normal_commits_before_it() {
@@ -44,7 +46,7 @@ async fn a_tenant_commits_nothing_without_a_journal_and_any_mode_that_names_it_r
     shell.ok("CREATE TABLE shop.t AS SELECT 1 AS x;").await;
     let undone = "BEGIN; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT;";
     for mode in ["MEMORY", "WAL", "OFF"] {
-        shell.ok("PRAGMA journal_mode=OFF;").await;
+        shell.ok(NO_JOURNAL).await;
         shell.fails(undone, "disk I/O error").await;
         assert!(shell.ok("PRAGMA shop.tidewell_error;").await.contains("journal_mode=MEMORY"));
         let modes = format!("PRAGMA shop.journal_mode={mode}; PRAGMA shop.journal_mode;");
@@ -60,7 +62,7 @@ async fn what_an_exclusive_connection_rolled_back_without_a_journal_is_never_com
     let mut shell = rig.attach_to_file("shop").await;
     shell.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA shop.cache_size=1;").await;
     shell.ok("CREATE TABLE shop.t AS SELECT 1 AS x FROM generate_series(1, 50000);").await;
-    shell.ok("PRAGMA journal_mode=OFF; BEGIN; UPDATE t SET x = 2; ROLLBACK;").await;
+    shell.ok(&format!("{NO_JOURNAL} BEGIN; UPDATE t SET x = 2; ROLLBACK;")).await;
     shell.ok("PRAGMA journal_mode=MEMORY; CREATE TABLE shop.u(x);").await;
     assert_eq!(rig.open("shop").await.ok("SELECT sum(x) FROM t;").await, "50000");
 }
@@ -90,10 +92,14 @@ async fn a_mode_that_is_declined_is_answered_in_the_column_that_a_plain_file_use
     }
 }
 
-/// An open bug: see `journal/bugs/sqlite-gave-io-errors-for-busy-and-full.md`.
 #[tokio::test]
-#[should_panic(expected = "disk I/O error")]
 async fn a_plain_main_database_without_a_journal_leaves_a_tenant_writable() {
     let rig = Rig::for_sqlite(1).await;
-    rig.attach_to_file("shop").await.ok("PRAGMA journal_mode=OFF; CREATE TABLE shop.t(x);").await;
+    let mut shell = rig.attach_to_file("shop").await;
+    assert_eq!(shell.ok("PRAGMA journal_mode=OFF; CREATE TABLE shop.t AS SELECT 1;").await, "off");
+    let undone = "BEGIN; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT;";
+    assert_eq!(
+        shell.ok(&format!("{undone} SELECT * FROM t; PRAGMA main.journal_mode;")).await,
+        "1\noff"
+    );
 }

@@ -24,16 +24,19 @@ loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 "#;
 
-/// Starts the extension with a copy of SQLite's routines that lacks those that `HIDDEN` names.
-const HIDE_ROUTINES: &str = r#"
+const LIBRARY: &str = r#"
 import ctypes, sqlite3, sys
 library, pointer = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p
+"#;
+
+/// Starts the extension with a copy of SQLite's routines, in which `REPLACED` takes the place of some.
+const REPLACE_ROUTINES: &str = r#"
 @ctypes.CFUNCTYPE(ctypes.c_int, pointer, pointer, ctypes.POINTER(pointer))
 def copy_routines(_db, _message, api):
     address = lambda routine: ctypes.cast(routine, pointer).value
-    hidden = [address(library[name]) for name in HIDDEN]
+    others = {address(library[name]): address(other) for name, other in REPLACED.items()}
     for at in range(len(routines)):
-        routines[at] = None if api[at] in hidden else api[at]
+        routines[at] = others.get(api[at], api[at])
         if api[at] == address(library.sqlite3_db_name):  # the last that the extension uses
             return 0
 routines = (pointer * 400)()
@@ -45,22 +48,26 @@ assert ctypes.CDLL(sys.argv[1] + ".so").sqlite3_extension_init(None, None, routi
 
 /// Runs `program` in the rig's directory, with the extension loaded, and returns what it printed.
 pub async fn run(rig: &Rig, program: &str) -> String {
-    run_after("", rig, program).await
+    converse(rig, &format!("{PRELUDE}{program}"), no_orders).await
 }
 
 /// APSW's SQLite is like this.
 pub async fn run_without_profile_hooks(rig: &Rig, program: &str) -> String {
-    run_after(&format!("HIDDEN = ['sqlite3_profile']{HIDE_ROUTINES}"), rig, program).await
+    run_with_routines("REPLACED = {'sqlite3_profile': None}", rig, program).await
 }
 
 pub async fn run_without_tracing(rig: &Rig, program: &str) -> String {
-    let setup = format!("HIDDEN = ['sqlite3_profile', 'sqlite3_trace_v2']{HIDE_ROUTINES}");
-    run_after(&setup, rig, program).await
+    let setup = "REPLACED = {'sqlite3_profile': None, 'sqlite3_trace_v2': None}";
+    run_with_routines(setup, rig, program).await
 }
 
-async fn run_after(setup: &str, rig: &Rig, program: &str) -> String {
-    let program = format!("{setup}{PRELUDE}{program}");
-    converse(rig, &program, async |order| panic!("nobody is there to {order}")).await
+/// `setup` sets `REPLACED`, which maps names of SQLite's routines to what the extension gets for them.
+pub async fn run_with_routines(setup: &str, rig: &Rig, program: &str) -> String {
+    converse(rig, &format!("{LIBRARY}{setup}{REPLACE_ROUTINES}{PRELUDE}{program}"), no_orders).await
+}
+
+async fn no_orders(order: &str) {
+    panic!("nobody is there to {order}");
 }
 
 /// As [`run`]. The program can call `rig(order)`, which returns once `obey` has carried that out.

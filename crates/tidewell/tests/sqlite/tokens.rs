@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use tidewell_auth::{Claims, Scope};
+use tidewell_emulator::{Hold, Method};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::TenantName;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -23,6 +24,14 @@ fn issue(rig: &Rig, file: &str, scope: Scope, lifetime: Duration) -> String {
     let (keyring, path) = (&rig.cluster.keys().unwrap().keyring, rig.dir.path().join(file));
     fs::write(&path, keyring.issue(&Claims::lasting(scope, lifetime)).unwrap().expose()).unwrap();
     format!("shop?token_file={}&tls_ca={}", path.display(), keyring.authority().display())
+}
+
+/// Opens a database in a process whose statements may choose their tokens.
+async fn trusting(rig: &Rig, name: &str) -> Shell {
+    let url = rig.cluster.url();
+    let mut shell = Shell::start_with(&[("TIDEWELL_URL", &url), ("TIDEWELL_TRUSTED_SQL", "true")]);
+    shell.ok(&format!(".load {}\n.open '{name}'", extension().display())).await;
+    shell
 }
 
 async fn start() -> (Rig, TenantName) {
@@ -97,6 +106,29 @@ async fn a_connection_whose_token_ran_out_carries_on_once_the_file_is_renewed() 
 }
 
 #[tokio::test]
+async fn a_token_that_can_only_read_does_not_look_past_a_commit_in_doubt() {
+    let (rig, shop) = start().await;
+    let mut shell = rig.open(&issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR)).await;
+    shell.ok("CREATE TABLE t AS SELECT 0 AS n; BEGIN; UPDATE t SET n = 1;").await;
+    let hold = Hold { limit: Some(1), ..Hold::before(Method::Put, "index/") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    shell.send("COMMIT;").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    // The server dies with the commit, and its successor refuses the copy that is sent again.
+    rig.cluster.kill(tidewell_local::Node::Server(0)).await;
+    issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
+    sleep(Duration::from_secs(2)).await;
+    rig.restart(tidewell_local::Node::Server(0)).await;
+    assert!(shell.answer().await.unwrap_err().contains("disk I/O error"));
+    shell.fails("SELECT n FROM t;", REFUSED).await;
+
+    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let looks =
+        async || shell.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "1")).is_ok();
+    eventually("the commit was finished", looks).await;
+}
+
+#[tokio::test]
 async fn a_renewed_token_of_any_scope_is_taken_up_while_no_transaction_begins() {
     let (rig, shop) = start().await;
     let mut owner = rig.open(&issue(&rig, "owner", Scope::Write(shop.clone()), AN_HOUR)).await;
@@ -118,7 +150,7 @@ async fn a_statement_whose_read_is_denied_leaves_nothing_for_a_commit_to_save() 
     rig.open(&issue(&rig, "owner", Scope::Write(shop.clone()), AN_HOUR)).await.ok(fill).await;
     let name = issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
     let path = rig.dir.path().join("copy.db");
-    let mut shell = Shell::local_with_extension(&rig.cluster.url(), &path).await;
+    let mut shell = trusting(&rig, &path.display().to_string()).await;
     let first_rows = "SELECT count(v) FROM t WHERE rowid < 1000;";
     shell.ok(&format!("CREATE TABLE copy(v); ATTACH 'file:{name}&vfs=tidewell' AS shop;")).await;
     shell.ok(first_rows).await;
@@ -244,7 +276,8 @@ async fn no_database_gains_the_rights_of_a_token_that_another_in_its_process_has
     let (rig, shop) = start().await;
     let attach = |name: String, alias| format!("ATTACH 'file:{name}' AS {alias};");
     for scope in [Scope::Admin, Scope::Write(shop.clone())] {
-        let mut shell = rig.open(&issue(&rig, "strong", scope.clone(), AN_HOUR)).await;
+        let strong = issue(&rig, "strong", scope.clone(), AN_HOUR);
+        let mut shell = trusting(&rig, &format!("file:{strong}&vfs=tidewell")).await;
         shell.ok("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS n;").await;
         let reader = issue(&rig, "read", Scope::Read(shop.clone()), AN_HOUR);
         shell.ok(&attach(reader.clone(), "reader")).await;
@@ -272,4 +305,58 @@ async fn no_database_gains_the_rights_of_a_token_that_another_in_its_process_has
         assert_eq!(shell.ok("SELECT n FROM late.t;").await, "2");
         rig.restart(tidewell_local::Node::Controller).await;
     }
+}
+
+#[tokio::test]
+async fn a_statement_gets_no_token_but_that_of_its_connection() {
+    let (rig, shop) = start().await;
+    let (own, admin) = (Scope::Write(shop), issue(&rig, "admin", Scope::Admin, AN_HOUR));
+    let (own, inn) = (issue(&rig, "own", own, AN_HOUR), admin.replace("shop?", "inn?"));
+    rig.open(&inn).await.ok("CREATE TABLE guests AS SELECT 'ann';").await;
+    let (url, admin_file) = (rig.cluster.url(), rig.dir.path().join("admin"));
+    let environment =
+        [("TIDEWELL_URL", &*url), ("TIDEWELL_TOKEN_FILE", admin_file.to_str().unwrap())];
+    let mut shell = Shell::start_with(&environment);
+    shell.ok(&format!(".load {}\n.log stdout", extension().display())).await;
+    let without_file = format!("inn?{}", inn.split_once('&').unwrap().1);
+
+    // A plain database has the environment's token.
+    shell.ok(&format!("ATTACH 'file:{without_file}&vfs=tidewell' AS a;")).await;
+    shell.ok(&format!("ATTACH 'file:{inn}&vfs=tidewell' AS b;")).await;
+    shell.fails(&format!("ATTACH 'file:{own}&vfs=tidewell' AS c;"), "TIDEWELL_TRUSTED_SQL").await;
+
+    shell.ok(&format!(".open 'file:{own}&vfs=tidewell'\nCREATE TABLE t AS SELECT 1;")).await;
+    for name in
+        [&inn, &without_file].into_iter().flat_map(|it| [it.clone(), it.replace("inn?", "new?")])
+    {
+        shell.fails(&format!("ATTACH 'file:{name}' AS other;"), REFUSED).await;
+        shell.fails(&format!("VACUUM INTO 'file:{name}';"), REFUSED).await;
+    }
+    assert_eq!(rig.client.list_tenants().await.unwrap().len(), 2);
+    let past = format!("ATTACH 'file:{own}&lsn=100' AS past; SELECT * FROM past.t;");
+    assert_eq!(shell.ok(&past).await, "1");
+}
+
+#[tokio::test]
+async fn an_open_fails_if_its_token_may_not_create_the_missing_tenant() {
+    let rig = Rig::secure().await;
+    let name = issue(&rig, "token", Scope::Write("shop".parse().unwrap()), AN_HOUR);
+    let refusal = Shell::open(&rig.cluster.url(), &name).await.err().unwrap();
+    assert!(refusal.contains(REFUSED), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_connection_to_the_past_answers_nothing_from_its_cache_once_its_token_has_run_out() {
+    let (rig, shop) = start().await;
+    let name = issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR);
+    rig.open(&name).await.ok("CREATE TABLE t AS SELECT 1;").await;
+    let mut past = rig.open(&format!("{name}&lsn=100")).await;
+    past.ok("SELECT * FROM t;").await;
+    // A server keeps the rights that a connection has shown, so it is restarted. A token lasts up to a
+    // second longer than its lifetime, and its file is read again at the first query two seconds later.
+    issue(&rig, "token", Scope::Read(shop), Duration::ZERO);
+    sleep(Duration::from_secs(2)).await;
+    _ = past.run("SELECT * FROM t;").await;
+    rig.restart(tidewell_local::Node::Server(0)).await;
+    past.fails("SELECT * FROM t;", REFUSED).await;
 }

@@ -2,7 +2,10 @@
 
 use tidewell_emulator::Faults;
 use tidewell_local::Node;
+use tidewell_protocol::http::Point;
+use tidewell_types::Lsn;
 
+use crate::applications::await_storeless;
 use crate::python;
 use crate::rig::{Rig, outage};
 
@@ -53,6 +56,16 @@ async fn run(program: &str) -> String {
         }
         "stop the store" => rig.store().set_faults(&outage()).await.unwrap(),
         "start the store" => rig.store().set_faults(&Faults::default()).await.unwrap(),
+        "wait until the server is storeless" => await_storeless(&rig, true).await,
+        "branch" => {
+            let (shop, trial) = ("shop".parse().unwrap(), "trial".parse().unwrap());
+            rig.client.branch_tenant(&shop, &trial, Point::Newest, None).await.unwrap();
+        }
+        "delete the branch" => rig.client.delete_tenant(&"trial".parse().unwrap()).await.unwrap(),
+        _ if let Some(lsn) = order.strip_prefix("restore ") => {
+            let point = Point::Lsn(Lsn(lsn.parse().unwrap()));
+            rig.client.restore_tenant_to(&"shop".parse().unwrap(), point).await.unwrap();
+        }
         _ => panic!("{order} is no order"),
     };
     python::run_with_orders(&rig, &format!("{HELPERS}{program}"), obey).await
@@ -121,4 +134,171 @@ cursor.close()
 print(*(in_time(db, lambda: ask(db, NEW)) for db in (direct, busy)))
 "#;
     assert_eq!(run(PROGRAM).await, "disk I/O error, out of memory\n500 500");
+}
+
+#[tokio::test]
+async fn nor_does_it_under_an_authorizer_that_allows_only_queries() {
+    const PROGRAM: &str = r#"
+def confined(db):
+    allowed = sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ
+    db.set_authorizer(lambda action, *_: sqlite3.SQLITE_OK if action in allowed else sqlite3.SQLITE_DENY)
+    return db
+frozen = confined(hasty())
+author.executescript("CREATE TABLE payments AS SELECT 500")
+rig("freeze")
+print(ask(frozen, NEW))
+rig("thaw")
+author.execute("DROP TABLE payments")
+restored = confined(connect(SHOP))
+ask(restored, "SELECT * FROM t")
+rig("restore 200")
+print(ask(restored, NEW), ask(restored, NEW), sep=", ")
+"#;
+    assert_eq!(run(PROGRAM).await, "disk I/O error\ndisk I/O error, 500");
+}
+
+/// Each of `CALLS` meets `fault` within a transaction that has read little, and outside any.
+/// It must fail, or give what it gives without the fault.
+async fn assert_no_call_succeeds_wrongly(fault: &str, repair: &str) {
+    const PROGRAM: &str = r#"
+import hashlib
+def copy(db, pages):
+    db.backup(target := connect(":memory:"), pages=pages)
+    return ask(target, "SELECT hex(x) FROM photos")
+def blob(db):
+    with db.blobopen("photos", "x", 1) as blob:
+        return blob.read()
+def with_writable_schema(db):
+    db.execute("PRAGMA writable_schema=RESET")
+    db.execute("PRAGMA writable_schema=ON")
+    return db.execute("SELECT * FROM v9").fetchall()
+CALLS = {
+    "serialize": lambda db: hashlib.sha256(db.serialize()).digest(),
+    "backup": lambda db: copy(db, -1),
+    "backup by pages": lambda db: copy(db, 1),
+    "blob": blob,
+    "check": lambda db: ask(db, "PRAGMA integrity_check(1)"),
+    "schema": with_writable_schema,
+}
+views = "".join(f"CREATE VIEW v{n} AS SELECT '{'x' * 3000}';" for n in range(10))
+author.executescript(f"BEGIN; CREATE TABLE photos AS SELECT randomblob(300000) AS x; {views} COMMIT")
+right = {name: call(author) for name, call in CALLS.items()}
+cases = [(name, begin) for name in CALLS for begin in ("", "BEGIN;")]
+def prepare(name, begin):
+    setup = begin + ("PRAGMA user_version" if name == "schema" else "SELECT * FROM t")
+    while isinstance(outcome(lambda: (db := connect(HASTY)).executescript(setup) and ready.append(db)), str):
+        pass
+ready = []
+for case in cases:
+    prepare(*case)
+rig("evict")
+rig(FAULT)
+for (name, begin), db in zip(cases, ready):
+    failures = "disk I/O error", "out of memory", "interrupted", "unable to serialize 'main'"
+    if (said := outcome(lambda: CALLS[name](db))) not in failures and said != right[name]:
+        print(begin, name, str(said)[:60])
+if REPAIR:
+    rig(REPAIR)
+"#;
+    assert_eq!(run(&format!("FAULT, REPAIR = {fault:?}, {repair:?}{PROGRAM}")).await, "");
+}
+
+#[tokio::test]
+async fn no_call_succeeds_wrongly_in_an_outage() {
+    assert_no_call_succeeds_wrongly("stop the store", "").await;
+}
+
+#[tokio::test]
+async fn nor_beside_a_frozen_server() {
+    assert_no_call_succeeds_wrongly("freeze", "thaw").await;
+}
+
+#[tokio::test]
+async fn nor_after_a_restore() {
+    assert_no_call_succeeds_wrongly("restore 200", "").await;
+}
+
+#[tokio::test]
+async fn only_a_serialization_fetches_the_whole_file_for_its_page_count() {
+    const PROGRAM: &str = r#"
+author.execute("CREATE TABLE photos AS SELECT randomblob(3000000)")
+db = connect(SHOP + "&cache_mb=1")
+pages = lambda: int(ask(db, "PRAGMA tidewell_fetched").split()[0])
+db.executescript('PRAGMA "main".page_count; BEGIN; PRAGMA user_version; PRAGMA "main".page_count; COMMIT')
+print(pages(), db.serialize() == author.serialize(), pages() == ask(db, "PRAGMA page_count"))
+"#;
+    assert_eq!(run(PROGRAM).await, "1 True True");
+}
+
+#[tokio::test]
+async fn a_backup_beside_a_commit_in_doubt_is_busy_and_then_whole() {
+    const PROGRAM: &str = r#"
+db, copy, codes = hasty(), connect("copy.db"), []
+in_time(db, lambda: outcome(lambda: db.execute("BEGIN IMMEDIATE")))
+rig("stop the store")
+print(outcome(lambda: [db.execute(sql) for sql in ("INSERT INTO t VALUES (2)", "COMMIT")]))
+rig("wait until the server is storeless")
+while ask(db, "SELECT * FROM t") != "database is locked":
+    pass
+def after_step(code, *_):
+    if not codes:
+        rig("start the store")
+    codes.append(code)
+db.execute("PRAGMA busy_timeout=0")
+in_time(db, lambda: outcome(lambda: db.backup(copy, progress=after_step)))
+print(codes[0] == sqlite3.SQLITE_BUSY, ask(copy, "SELECT count(*) FROM t"), ask(copy, "PRAGMA integrity_check"))
+"#;
+    assert_eq!(run(PROGRAM).await, "disk I/O error\nTrue 2 ok");
+}
+
+#[tokio::test]
+async fn every_kind_of_call_fails_once_after_a_restore_and_then_goes_on() {
+    const PROGRAM: &str = r#"
+author.execute("CREATE TABLE payments AS SELECT 500")
+def copy(db, pages):
+    steps = iter(range(9))
+    db.backup(target := connect(":memory:"), pages=pages, progress=lambda *_: next(steps))
+    return ask(target, "SELECT count(*) FROM sqlite_schema")
+calls = [lambda db: ask(db, "PRAGMA tidewell_lsn"), lambda db: copy(db, -1), lambda db: copy(db, 1)]
+connections = [connect(SHOP) for _ in calls]
+for db in connections:
+    ask(db, NEW)
+author.execute("BEGIN")
+author.execute("INSERT INTO t VALUES (2)")
+rig("restore 100")
+for call, db in zip(calls, connections):
+    print(outcome(lambda: call(db)), outcome(lambda: call(db)), sep=", ")
+print(ask(author, "COMMIT"), ask(author, "SELECT count(*) FROM t"), sep=", ")
+"#;
+    let expected = "disk I/O error, 100".to_owned() + &"\ndisk I/O error, 1".repeat(3);
+    assert_eq!(run(PROGRAM).await, expected);
+}
+
+#[tokio::test]
+async fn a_neighbour_that_is_gone_keeps_no_other_database_from_being_read() {
+    const PROGRAM: &str = r#"
+author.executescript("CREATE TABLE payments AS SELECT 500; DROP TABLE payments")
+rig("branch")
+TRIAL, PAST = "file:trial?vfs=tidewell", SHOP + "&lsn=100"
+def attached(main, *names):
+    db = connect(main)
+    for number, name in enumerate(names):
+        db.execute(f"ATTACH '{name}' AS a{number}")
+    return db
+connections = [
+    (attached(SHOP, TRIAL), "main"),
+    (attached(SHOP, PAST), "main"),
+    (attached(":memory:", TRIAL, SHOP), "a1"),
+    (attached(":memory:", PAST, SHOP), "a1"),
+]
+plain = attached(":memory:", TRIAL)
+plain.execute("CREATE TABLE notes AS SELECT 7")
+rig("delete the branch")
+rig("restore 200")
+for db, shop in connections:
+    print(*(ask(db, f"SELECT * FROM {shop}.{table}") for table in ("t", "t", "payments")), sep=", ")
+print(ask(plain, "SELECT * FROM nothing_like_it"), ask(plain, "SELECT * FROM notes"), sep=", ")
+plain.execute("DETACH a0")
+"#;
+    assert_eq!(run(PROGRAM).await, "disk I/O error, 1, 500\n".repeat(4) + "out of memory, 7");
 }

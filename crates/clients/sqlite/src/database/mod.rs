@@ -43,7 +43,7 @@ pub struct Database {
     /// The program has been told that the tenant is gone, so a restored one may take its place.
     pub may_follow: bool,
     timeout: Duration,
-    is_past: bool,
+    pub is_past: bool,
     /// False if it was opened at a time from before entries had times, and so may be too old.
     pub is_exact: bool,
     pub snapshot: Snapshot,
@@ -109,7 +109,8 @@ impl Database {
             self.check_store().await?;
         }
         match intent {
-            _ if self.is_past => Ok(()),
+            // The cache must not outlast the token or the tenant, which only the server can vouch for.
+            _ if self.is_past => Ok(self.link.tenant.marks().await.map(drop)?),
             Intent::Write => self.begin_writing(Duration::MAX).await,
             Intent::Unknown if self.begin_retry().await? => Ok(()),
             _ => self.begin_reading().await,
@@ -118,9 +119,7 @@ impl Database {
 
     /// Fails while the controller says that the tenant's server cannot reach the store.
     pub async fn check_store(&mut self) -> Result<(), Failure> {
-        if self.link.is_storeless {
-            self.link.keep_fresh().await;
-        }
+        self.link.keep_fresh().await;
         if self.link.is_storeless { Err(Failure::Storeless) } else { Ok(()) }
     }
 

@@ -53,6 +53,10 @@ impl Database {
         Ok(())
     }
 
+    pub async fn is_gone_for_good(&self) -> bool {
+        self.may_follow && matches!(self.link.successor().await, Ok(None))
+    }
+
     fn start_afresh(&mut self, marks: Marks) {
         let fetched = self.snapshot.fetched;
         self.snapshot = Snapshot::new(self.link.tenant.clone(), durable(marks), self.cache_pages);

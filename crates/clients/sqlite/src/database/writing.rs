@@ -89,6 +89,9 @@ impl Database {
         if self.is_past {
             return Err(Failure::ReadOnly);
         }
+        if self.is_behind_outage {
+            self.check_store().await?;
+        }
         let renew = async {
             let marks = self.lock.acquire(Duration::ZERO).await?.ok_or(Failure::Locked)?;
             if self.pen.as_ref().is_none_or(|pen| pen.progress().appended != marks.ingested)
@@ -98,12 +101,19 @@ impl Database {
             }
             Ok(())
         };
-        let outcome = renew.await;
-        if let Err(failure) = &outcome {
+        let mut outcome = renew.await;
+        if outcome.is_err() {
             self.lock.release().await;
-            if *failure == Failure::Overtaken {
-                _ = timeout(PATIENCE, self.save_whole_log()).await;
-            }
+        }
+        if let Err(Failure::Locked | Failure::Overtaken) = outcome {
+            // The writer in its way may be waiting for the store.
+            outcome = self.check_store().await.and(outcome);
+        }
+        if outcome == Err(Failure::Overtaken) {
+            _ = timeout(PATIENCE, self.save_whole_log()).await;
+        }
+        self.is_behind_outage = outcome == Err(Failure::Storeless);
+        if let Err(failure) = &outcome {
             self.refused_at =
                 matches!(failure, Failure::Locked | Failure::Overtaken).then(Instant::now);
         }
@@ -241,19 +251,20 @@ impl Database {
     }
 
     /// Saves what the pen wrote, if it still can be, and tells the fate of the commit in doubt.
-    /// If the cluster is out of reach the pen stays, and this is tried again.
+    /// While that commit can still arrive the pen stays, and this is tried again.
     pub(super) async fn put_down_pen(&mut self) -> Result<Option<Fate>, Failure> {
         let Some(pen) = &self.pen else { return Ok(None) };
-        let mut has_met_conflict = false;
-        if let Err(error) = pen.save().await {
-            has_met_conflict = error.code == ErrorCode::Conflict;
-            if error.code.is_retryable() {
-                return Err(error.into());
-            }
+        if let Err(error) = pen.save().await
+            && error.code.is_retryable()
+        {
+            return Err(error.into());
         }
         let fate = match self.in_doubt {
-            Some(lsn) if has_met_conflict => Some(self.settle(pen, lsn).await?),
-            Some(lsn) => Some(self.fate(pen, lsn).await?),
+            Some(lsn) => Some(self.settle(pen, lsn).await.map_err(|error| match error.code {
+                // "Full" would tell the program that the commit has not happened.
+                ErrorCode::Full => Failure::InDoubt(lsn, error),
+                _ => error.into(),
+            })?),
             None => None,
         };
         let Progress { generation, durable, .. } = pen.progress();
@@ -272,15 +283,19 @@ impl Database {
         pen.fate(lsn, &self.link.tenant, durable(saved)).await
     }
 
-    /// The fate of a commit whose writer has met a conflict. If the log ends below the commit, it is
-    /// extended by a fence, after which no copy of the commit can arrive.
+    /// The fate of a commit, which is never [`Fate::Open`]. A refusal of one copy says nothing of another
+    /// that went unanswered. So a log that ends below the commit is extended by a fence, after which no
+    /// copy can arrive.
     async fn settle(&self, pen: &Pen, lsn: Lsn) -> Result<Fate, Error> {
         let (tenant, deadline) = (&self.link.tenant, Instant::now() + self.timeout);
         let mut lock = WriteLock::new(tenant.clone(), random()?);
         loop {
             let fate = self.fate(pen, lsn).await?;
-            if fate != Fate::Open || Instant::now() >= deadline {
+            if fate != Fate::Open {
                 return Ok(fate);
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::unavailable(format!("the commit at {lsn} can still arrive")));
             }
             let Some(marks) = lock.acquire(PATIENCE).await? else {
                 sleep(FENCE_RETRY_PAUSE).await;

@@ -107,7 +107,8 @@ impl Place {
             // SQLite suspends an authorizer by clearing the first word alone, as when it resolves a view.
             let handle = connection.handle().cast();
             if let (None, context) = self.get()
-                && (context == handle || context.is_null() && !may_be_preparing(connection))
+                && (context == handle
+                    || context.is_null() && is_preparing(connection) == Some(false))
             {
                 self.set(routines.alone, handle);
             }
@@ -188,13 +189,13 @@ pub unsafe fn install(library: Library, handle: *mut sqlite3) {
     }
 }
 
-/// Whether SQLite is preparing a statement of this connection, as is assumed if that cannot be told.
-pub fn may_be_preparing(connection: &Schema) -> bool {
+/// Whether SQLite is preparing a statement of this connection, if that can be told.
+pub fn is_preparing(connection: &Schema) -> Option<bool> {
     // SAFETY: a `Schema` is of the connection that is calling.
     unsafe {
         let parser = Place::of(connection.library(), connection.handle())
             .and_then(|(routines, place)| place.find_parser(routines, connection));
-        parser.is_none_or(|at| !word(connection.handle(), at).is_null())
+        parser.map(|at| !word(connection.handle(), at).is_null())
     }
 }
 
@@ -271,23 +272,6 @@ unsafe fn word(handle: *mut sqlite3, at: usize) -> *mut c_void {
     unsafe { handle.cast::<*mut c_void>().add(at).read_volatile() }
 }
 
-/// Tells whether `call` leaves the connection as it was, and otherwise undoes it.
-///
-/// # Safety
-///
-/// `handle` is null, or `library`'s connection that is calling. `call` only writes words of it.
-pub unsafe fn has_no_effect(library: Library, handle: *mut sqlite3, call: impl FnOnce()) -> bool {
-    let Some(routines) = ROUTINES.get(library).filter(|_| !handle.is_null()) else { return false };
-    // SAFETY: as above.
-    unsafe {
-        let before = words(routines, handle);
-        call();
-        let changed = before.into_iter().enumerate().filter(|&(at, old)| word(handle, at) != old);
-        changed.map(|(at, old)| handle.cast::<*mut c_void>().add(at).write_volatile(old)).count()
-            == 0
-    }
-}
-
 /// # Safety
 ///
 /// `handle` is the connection that is calling.
@@ -348,7 +332,7 @@ unsafe extern "C" fn authorize_both<const LIBRARY: usize>(
         // A program that forbids this would have a tenant stay in exclusive mode.
         let is_own_reset = action == SQLITE_PRAGMA
             && schema::is_running_own_statement()
-            && is(name, b"locking_mode");
+            && (is(name, b"locking_mode") || is(name, b"mmap_size"));
         if is_own_reset {
             return SQLITE_OK;
         }

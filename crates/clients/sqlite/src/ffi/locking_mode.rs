@@ -10,13 +10,14 @@
 //! | before the `ATTACH` | does not inherit the mode: [`end_exclusive_default`] |
 //! | later | is left out as the pragma is prepared: [`make_files_exclusive`] |
 //! | after the program has replaced our authorizer | is reset at the next lock or end of a statement: [`reset`] |
+//! | after it has also replaced the statement hook, under one lock | fails at its next page: [`watch_pages`] |
 //!
-//! Those two moments also put our authorizer back. A tenant whose mode may be exclusive grants no lock.
+//! Those moments also put our authorizer back. A tenant whose mode may be exclusive grants no lock.
 
 use std::ffi::c_int;
 
-use super::file;
 use super::schema::Schema;
+use super::{authorizer, file};
 
 /// Sets the mode to normal if it may be exclusive. Returns false if that has to wait, because SQLite
 /// is reading a schema. This runs statements, so nothing of the file may be borrowed. They fail if the
@@ -30,6 +31,18 @@ pub fn reset(schema: &Schema) -> Result<bool, c_int> {
         // A main tenant declines the pragma, and the program's authorizer may forbid the question.
         Err(_) if schema.is_main_a_tenant() => Ok(true),
         Err(code) => Err(code),
+    }
+}
+
+/// Has SQLite call a tenant's file before it uses a page, as it does for a file that may be mapped into
+/// memory. No other call reaches a file whose lock SQLite has kept. This runs a statement, like [`reset`].
+pub fn watch_pages(schema: &Schema) {
+    if !schema.is_main_a_tenant()
+        && authorizer::is_in_force(schema)
+        && schema.is_reading_a_schema() == Ok(false)
+    {
+        // It is tried again at the next lock.
+        _ = schema.run_pragma("mmap_size=1");
     }
 }
 

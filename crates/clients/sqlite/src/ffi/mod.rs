@@ -4,6 +4,10 @@
 //!
 //! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
 //! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
+//!
+//! **Whatever SQLite may read while it ignores errors is fetched within the lock, and a failure there is
+//! the lock's.** That is the first page, and for `serialize` the whole file. Where SQLite would ignore the
+//! failure itself, `schema_check` makes it one that SQLite reports.
 #![allow(unsafe_code)]
 
 mod authorizer;
@@ -17,27 +21,24 @@ mod large_journal;
 mod library;
 mod locking_mode;
 mod methods;
+mod opening;
 mod pragma;
 mod process;
 mod schema;
 mod schema_check;
+mod serialize;
 mod start_hook;
 mod statement_hook;
 mod super_journal;
 mod unparsed_uri;
 
-use std::env;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
 
 use libsqlite3_sys::*;
 
 use self::library::{Library, instance};
-use crate::address::Address;
-use crate::connection::Connection;
-use crate::failure::Failure;
 
 const VFS_NAME: &CStr = c"tidewell";
 /// Separates the tenant from the serial number in a database's full name.
@@ -115,6 +116,7 @@ unsafe fn register(library: Library, api: *const sqlite3_api_routines) -> Option
         schema::remember(library, api)?;
         authorizer::remember(library, api);
         start_hook::remember(library, api);
+        serialize::remember(library, api);
         if !find(VFS_NAME.as_ptr()).is_null() {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }
@@ -163,40 +165,16 @@ unsafe extern "C" fn open<const LIBRARY: usize>(
         let library = Library(LIBRARY);
         let mut tenant = host::text(name).unwrap_or_default();
         tenant.truncate(tenant.rfind(SERIAL_MARK).unwrap_or(tenant.len()));
-        match connect(library, &tenant, &host::parameters(library, name), flags) {
-            Ok((connection, flags)) => {
-                file::File::place(file, library, guard::Guarded::new(library, tenant, connection));
+        match opening::begin(library, &tenant, &host::parameters(library, name), flags) {
+            Ok((address, connection, flags)) => {
+                let guarded = guard::Guarded::new(library, tenant, connection);
+                file::File::place(file, library, address, guarded);
                 out_flags.as_mut().into_iter().for_each(|out| *out = flags | JOURNAL_IN_MEMORY);
                 SQLITE_OK
             }
             Err(failure) => guard::report(library, &tenant, &failure, SQLITE_CANTOPEN),
         }
     })
-}
-
-/// Also returns the flags that the database was in fact opened with.
-fn connect(
-    library: Library,
-    tenant: &str,
-    parameters: &[(String, String)],
-    mut flags: c_int,
-) -> Result<(Connection, c_int), Failure> {
-    let address = Address::parse(tenant, parameters, |it| env::var(it).ok(), SystemTime::now())?;
-    let warn = |what| host::log(library, SQLITE_WARNING, &format!("tidewell: {tenant}: {what}"));
-    if address.is_token_file_withheld {
-        let why = "its url is not in TOKEN_FILE.url, or without that file in TIDEWELL_URL";
-        warn(format!("the token is withheld: {why}"));
-    }
-    if address.past.is_some() {
-        flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
-    }
-    let connection =
-        Connection::open(process::current()?, &address, flags & SQLITE_OPEN_CREATE != 0)?;
-    if !connection.is_exact() {
-        let why = "the commits of that time were stored without times";
-        warn(format!("this state may be too old: {why}"));
-    }
-    Ok((connection, flags))
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, _: *const c_char, _: c_int) -> c_int {

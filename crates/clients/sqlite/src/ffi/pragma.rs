@@ -6,12 +6,15 @@ use libsqlite3_sys::SQLITE_IOERR;
 
 use super::guard::Guarded;
 use super::schema::Schema;
+use super::serialize;
 use crate::connection::Connection;
 
 pub enum Pragma {
     Lsn,
     Fetched,
     Error,
+    /// The first step of `sqlite3_serialize`.
+    Serialize,
     /// The setting is not allowed, and SQLite is to report the present one instead.
     Declined,
     LeftToSqlite,
@@ -30,6 +33,7 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
         }
         ("tidewell_fetched", _) => Pragma::Fetched,
         ("tidewell_error", _) => Pragma::Error,
+        ("page_count", None) if serialize::is_calling(schema.library()) => Pragma::Serialize,
         ("journal_mode", None | Some("memory")) => Pragma::LeftToSqlite,
         // As for a database in memory, asking for another mode is harmless, and gives this one.
         // A pragma that names no database is shown only to the main one, and may have changed ours.
@@ -74,6 +78,7 @@ impl Pragma {
             Pragma::Error => {
                 Some(guarded.last_failure.as_ref().map_or("none".into(), ToString::to_string))
             }
+            Pragma::Serialize => guarded.call(SQLITE_IOERR, Connection::pin_file).map(|()| None)?,
             Pragma::Declined | Pragma::LeftToSqlite => None,
         })
     }

@@ -41,6 +41,8 @@ struct Routines {
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
     db_status: unsafe extern "C" fn(*mut sqlite3, c_int, *mut c_int, *mut c_int, c_int) -> c_int,
+    interrupt: unsafe extern "C" fn(*mut sqlite3),
+    db_config: unsafe extern "C" fn(*mut sqlite3, c_int, ...) -> c_int,
     /// A SQLite that was built without tracing, or without its deprecated calls, lacks this one.
     profile:
         Option<unsafe extern "C" fn(*mut sqlite3, Option<Profiler>, *mut c_void) -> *mut c_void>,
@@ -77,6 +79,8 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
             finalize: (*api).finalize?,
             db_readonly: (*api).db_readonly?,
             db_status: (*api).db_status?,
+            interrupt: (*api).interruptx?,
+            db_config: (*api).db_config?,
             profile: (*api).profile,
         }
     });
@@ -186,6 +190,17 @@ impl Schema {
         let mut running =
             self.running_statements().map(|it| unsafe { self.describe(it) }).peekable();
         running.peek().is_some() && running.all(|(sql, is_query)| holds(sql, is_query))
+    }
+
+    /// Whether `matches` holds for the text of any running statement.
+    pub fn is_running(&self, matches: impl Fn(&[u8]) -> bool) -> bool {
+        // SAFETY: they are the connection's.
+        self.running_statements().any(|it| matches(unsafe { self.describe(it) }.0))
+    }
+
+    pub fn interrupt(&self) {
+        // SAFETY: see `new`.
+        unsafe { (self.routines.interrupt)(self.handle) }
     }
 
     /// A statement's text, and whether it only reads.
@@ -363,7 +378,18 @@ impl Schema {
     /// Whether SQLite is loading a schema. A pragma that names a database then fails, and writes
     /// "corrupt database" to the error log. The only harmless sign is that statements keep no text.
     pub fn is_reading_a_schema(&self) -> Result<bool, c_int> {
-        self.prepare_only(c"PRAGMA locking_mode").map(|has_text| !has_text)
+        match self.prepare_only(c"PRAGMA locking_mode") {
+            // SQLite calls no authorizer while it loads a schema.
+            Err(SQLITE_AUTH) => Ok(false),
+            prepared => prepared.map(|has_text| !has_text),
+        }
+    }
+
+    pub fn is_schema_writable(&self) -> bool {
+        let (which, mut is_on) = (SQLITE_DBCONFIG_WRITABLE_SCHEMA, 0 as c_int);
+        // SAFETY: see `new`. This option takes a new value, or -1 for none, and a place for the answer.
+        unsafe { (self.routines.db_config)(self.handle, which, -1 as c_int, &raw mut is_on) };
+        is_on != 0
     }
 
     /// Prepares a statement, and tells whether SQLite has kept its text. As for [`Schema::run_pragma`],

@@ -2,20 +2,21 @@
 //!
 //! SQLite trusts its parsed schema while the schema cookie stays the same. It compares the cookie as a
 //! statement begins, and also before it reports a failed prepare, such as "no such table". There it
-//! ignores a lock that fails. Each [`Disguise`] shows SQLite a false cookie under a lock that ends at
-//! once, so no statement can read that cookie or store it.
+//! ignores a lock that fails. A [`Disguise`] exists only within that check, whose locks end at once and
+//! read nothing but the cookie. So no statement, blob or backup can see one.
 
 use std::ffi::{CStr, c_int};
 
 use libsqlite3_sys::*;
 
-use super::authorizer;
 use super::schema::Schema;
+use super::{authorizer, file};
 use crate::database::Intent;
 use crate::layout::{shift_schema_cookie, write_decoy_header};
 use crate::pen::random;
+use crate::statement::checks_integrity;
 
-/// Two pages of the largest size. A backup of the decoy fails at its second page.
+/// Two pages of the largest size, of which only the first can be read.
 pub const DECOY_BYTES: sqlite3_int64 = 2 << 16;
 
 /// Its table cannot exist, since SQLite reserves the prefix. The name is for the reader of the error log.
@@ -27,9 +28,8 @@ pub enum Disguise {
     /// [`reload`] has SQLite parse the present schema under a shifted cookie. At the true cookie it then
     /// prepares its statement again, whether that had succeeded or failed.
     Shifted { by: u32, has_reloaded: bool },
-    /// For a lock that has failed with `code`. The file is only a header with a random cookie. So SQLite
-    /// tries to load the schema again, where it does report a lock that fails.
-    Decoy { cookie: u32, code: c_int },
+    /// For a lock that has failed. The file is only a header with this cookie.
+    Decoy { cookie: u32 },
 }
 
 impl Disguise {
@@ -69,22 +69,56 @@ pub fn reload(schema: &Schema) -> bool {
         && schema.prepare_only(FAILING_STATEMENT) == Err(SQLITE_ERROR)
 }
 
-/// Whether a failed lock should be granted on a decoy. Without a running statement, it is for a
-/// failed prepare or for a backup.
-pub fn decoy_for(schema: &Schema, code: c_int) -> Option<Disguise> {
-    let is_wanted = schema.running_statements().next().is_none()
-        && schema.holds_a_schema()
-        && schema.is_reading_a_schema() == Ok(false);
-    is_wanted.then(|| Disguise::Decoy { cookie: random_cookie(), code })
+/// The cookie of a decoy on which a failed shared lock is to be granted, if any.
+///
+/// # Safety
+///
+/// `schema` is a tenant's, and no file of its connection is borrowed.
+pub unsafe fn decoy_for(schema: &Schema) -> Option<u32> {
+    if authorizer::is_preparing(schema) != Some(true)
+        || !schema.holds_a_schema()
+        || schema.is_reading_a_schema() != Ok(false)
+    {
+        return None;
+    }
+    // SAFETY: as above.
+    unsafe {
+        let is_alone = schema.running_statements().next().is_none();
+        let is_bystander = schema.tenants().any(|it| file::is_reloading(it.file()));
+        let has_neighbours = schema.all().count() > 1;
+        file::ask(schema.file(), |connection| {
+            if is_bystander || is_alone && connection.is_past() {
+                // The check is for another database, or this schema cannot change. SQLite keeps it.
+                Some(connection.last_cookie)
+            } else if is_alone && !(has_neighbours && connection.is_gone_for_good()) {
+                // SQLite drops the schema, and reports the lock that fails as it loads it again. Every
+                // statement of the connection needs that schema, so it must be able to come back.
+                Some(random_cookie())
+            } else {
+                None
+            }
+        })?
+    }
 }
 
-/// The code of a failed lock that gets no decoy. A lack of memory is the only failure that SQLite
+/// The code of a failed shared lock that gets no decoy. A lack of memory is the only failure that SQLite
 /// reports in place of a failed prepare's own message. A statement that is sure to write asks for its
 /// lock before it calls any function, so such a lock is never a prepare's.
 pub fn code_of_refusal(schema: &Schema, code: c_int) -> c_int {
-    let is_for_a_prepare = authorizer::may_be_preparing(schema)
+    let may_be_ignored = authorizer::is_preparing(schema) != Some(false)
         && schema.intent() != Intent::Write
         && schema.holds_a_schema()
-        && schema.is_reading_a_schema() == Ok(false);
-    if is_for_a_prepare { SQLITE_IOERR_NOMEM } else { code }
+        && schema.is_reading_a_schema() != Ok(true);
+    if may_be_ignored { SQLITE_IOERR_NOMEM } else { code }
+}
+
+/// The code of a failed read. With `writable_schema`, SQLite would keep the part of the schema that it
+/// had read by then, unless it lacked memory. An integrity check would report the page as damaged
+/// whatever the code, so it is interrupted.
+pub fn code_of_failed_read(schema: &Schema, code: c_int) -> c_int {
+    if schema.is_running(checks_integrity) {
+        schema.interrupt();
+    }
+    let may_be_ignored = schema.is_schema_writable() && schema.is_reading_a_schema() != Ok(false);
+    if may_be_ignored { SQLITE_IOERR_NOMEM } else { code }
 }

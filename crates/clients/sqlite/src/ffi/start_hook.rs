@@ -5,7 +5,7 @@
 //! nothing while the extension's authorizer is in force.
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
-use std::ptr::null_mut;
+use std::ptr::{self, null_mut};
 
 use libsqlite3_sys::*;
 
@@ -21,8 +21,8 @@ type Tracer = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void
 
 struct Routines {
     trace: unsafe extern "C" fn(*mut sqlite3, c_uint, Option<Tracer>, *mut c_void) -> c_int,
-    interrupt: unsafe extern "C" fn(*mut sqlite3),
     expanded_sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> *mut c_char,
+    allocated_bytes: unsafe extern "C" fn(*mut c_void) -> sqlite3_uint64,
     free: unsafe extern "C" fn(*mut c_void),
 }
 
@@ -37,8 +37,8 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
     ROUTINES.get_or_set(library, unsafe {
         Routines {
             trace: (*api).trace_v2?,
-            interrupt: (*api).interruptx?,
             expanded_sql: (*api).expanded_sql?,
+            allocated_bytes: (*api).msize?,
             free: (*api).free?,
         }
     });
@@ -47,16 +47,37 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
 
 /// Sets the hook, unless the connection has a trace or a profile hook.
 ///
+/// No call tells that. So this sets the hook with two masks, to see where SQLite keeps the mask, the hook
+/// and its context, and puts those three back if the mask had a bit. It writes nothing else, since other
+/// threads write to a connection too, as in `sqlite3_interrupt`.
+///
 /// # Safety
 ///
 /// `handle` is null, or `library`'s connection that is calling.
 pub unsafe fn install(library: Library, handle: *mut sqlite3) {
-    let Some(Routines { trace, .. }) = ROUTINES.get(library) else { return };
-    // SAFETY: as above. Clearing the hooks only writes words of the connection.
+    const MASKS: [u8; 2] = [0x0b, 0x0d];
+    const WORD: usize = size_of::<usize>();
+    let Some(routines) = ROUTINES.get(library).filter(|_| !handle.is_null()) else { return };
+    let (start, hook): (*mut u8, Tracer) = (handle.cast(), instance!(at_start, library));
+    // SAFETY: as above. A connection is one allocation of SQLite's. It runs no hook meanwhile.
     unsafe {
-        if authorizer::has_no_effect(library, handle, || _ = trace(handle, 0, None, null_mut())) {
-            let hook = instance!(at_start, library);
-            trace(handle, SQLITE_TRACE_STMT as c_uint, Some(hook), handle.cast());
+        let length = (routines.allocated_bytes)(handle.cast()) as usize;
+        let copy = || Vec::from_iter((0..length).map(|at| start.add(at).read_volatile()));
+        let (before, mark) = (copy(), ptr::from_ref(routines).cast_mut().cast::<c_void>());
+        let [first, second] = MASKS.map(|mask| {
+            (routines.trace)(handle, mask.into(), Some(hook), mark);
+            copy()
+        });
+        let mask = (0..length).find(|&at| [first[at], second[at]] == MASKS);
+        let Some(mask) = mask.filter(|&at| before[at] != 0) else {
+            (routines.trace)(handle, SQLITE_TRACE_STMT as c_uint, Some(hook), handle.cast());
+            return;
+        };
+        start.add(mask).write_volatile(before[mask]);
+        for (at, word) in (0..).step_by(WORD).zip(second.chunks_exact(WORD)) {
+            if [hook as usize, mark.addr()].iter().any(|it| it.to_ne_bytes() == word) {
+                start.add(at).copy_from_nonoverlapping(before[at..].as_ptr(), WORD);
+            }
         }
     }
 }
@@ -77,7 +98,7 @@ unsafe extern "C" fn at_start<const LIBRARY: usize>(
             && lacks_a_tenant(routines, &connection, statement.cast())
         {
             host::log(library, SQLITE_INTERRUPT, NO_TENANT);
-            (routines.interrupt)(handle.cast());
+            connection.interrupt();
         }
         SQLITE_OK
     })

@@ -4,7 +4,7 @@
 //! mode unseen. SQLite might never call the tenant's file again, so the extension needs a hook on the
 //! connection. The hook has no state but that connection, which alone calls it.
 
-use std::ffi::{c_char, c_void};
+use std::ffi::{CStr, c_char, c_void};
 use std::ptr::null_mut;
 
 use libsqlite3_sys::*;
@@ -13,6 +13,7 @@ use super::file;
 use super::guard::shield;
 use super::library::{Library, instance};
 use super::schema::{self, Schema};
+use crate::statement::is_pragma;
 
 /// Sets the hook. Of SQLite's hooks, the deprecated `sqlite3_profile` is the one that drivers leave
 /// unused.
@@ -22,7 +23,7 @@ pub fn install(schema: &Schema) {
 
 unsafe extern "C" fn after_statement<const LIBRARY: usize>(
     handle: *mut c_void,
-    _: *const c_char,
+    sql: *const c_char,
     _: sqlite3_uint64,
 ) {
     // The extension's own statements run while SQLite is beginning or ending a transaction.
@@ -36,7 +37,14 @@ unsafe extern "C" fn after_statement<const LIBRARY: usize>(
         };
         // No hook follows the closing of a cursor, which comes after this call, or a failed prepare.
         connection.tenants().for_each(|tenant| file::restore_authorizer(&tenant));
+        let may_have_lost_journals =
+            !sql.is_null() && is_pragma(CStr::from_ptr(sql).to_bytes(), "journal_mode");
         for tenant in connection.tenants() {
+            if may_have_lost_journals && tenant.run_pragma("journal_mode") == Ok(Some("off".into()))
+            {
+                // Like exclusive mode, a plain main database's journal mode reaches all that are attached.
+                _ = tenant.run_pragma("journal_mode=memory");
+            }
             file::settle_mode(tenant.file());
             if file::is_locked(tenant.file()) && !tenant.has_transaction() {
                 // SQLite unlocks as this read ends. If it is cancelled, the next statement repeats it.

@@ -15,7 +15,7 @@ use libsqlite3_sys::*;
 use super::library::{Library, PerLibrary, instance};
 use super::methods::{method_table, sync, zeroed};
 use super::schema::Schema;
-use super::{VFS_NAME, guard, guard_connection, host};
+use super::{VFS_NAME, file, guard, guard_connection, host};
 
 const COMPLAINT: &str = "this name asks for vfs=tidewell, but SQLite took it for a local file; \
     turn URIs on, with uri=True in Python or SQLITE_USE_URI=1 for better-sqlite3";
@@ -121,18 +121,22 @@ unsafe extern "C" fn check<const LIBRARY: usize>(
                 && !it.is_main_a_tenant()
                 && (*api).vfs_find.is_some_and(|find| find(null()) != it.main_vfs())
         };
-        let complaint = if is_named_like_a_tenant(path) {
-            COMPLAINT
-        } else if Schema::new(Library(LIBRARY), connection, null_mut())
-            .is_some_and(lacks_its_tenant)
-        {
-            NO_TENANT
+        let schema = Schema::new(Library(LIBRARY), connection, null_mut());
+        let main = schema.as_ref().and_then(|it| it.tenants().next());
+        let (code, complaint) = if is_named_like_a_tenant(path) {
+            (SQLITE_CANTOPEN, COMPLAINT.into())
+        } else if let Some((code, failure)) = main.and_then(|it| file::refusal(it.file())) {
+            // Programs know the refusal of an opening by SQLite's own words.
+            let words = (*api).errstr.and_then(|words| host::text(words(code)));
+            (code, format!("{}: {failure}", words.unwrap_or_default()))
+        } else if schema.is_some_and(lacks_its_tenant) {
+            (SQLITE_CANTOPEN, NO_TENANT.into())
         } else {
             guard_connection(Library(LIBRARY), connection);
             return SQLITE_OK;
         };
-        *message = host::string(Library(LIBRARY), complaint);
-        SQLITE_CANTOPEN
+        *message = host::string(Library(LIBRARY), &complaint);
+        code
     })
 }
 

@@ -3,6 +3,9 @@
 //! SQLite calls them one at a time, on a [`File`] that was placed and not yet closed, and with
 //! buffers of the lengths that it states. Every `unsafe` here rests on that.
 
+mod locks;
+mod mode;
+
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::slice;
@@ -10,17 +13,18 @@ use std::slice;
 use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
+use self::locks::{lock, unlock};
+use self::mode::{check_lock_is_fresh, fetch, keep_normal_mode, on_reset_of_mode, unfetch};
+pub use self::mode::{doubt_mode, restore_authorizer, settle_mode};
 use super::guard::{Guarded, shield};
 use super::library::Library;
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
 use super::schema_check::{self, Disguise};
-use super::{
-    authorizer, busy_wait, guard_connection, host, locking_mode, pragma, statement_hook,
-    super_journal,
-};
-use crate::connection::{Connection, Lock, Turn};
+use super::{authorizer, guard_connection, host, locking_mode, opening, pragma, super_journal};
+use crate::address::Address;
+use crate::connection::{Connection, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
 
@@ -32,12 +36,17 @@ const FCNTL_RELOAD_SCHEMAS: c_int = 0x7477_0002;
 pub struct File {
     base: sqlite3_file,
     library: Library,
+    address: Box<Address>,
     guarded: Box<Guarded<Connection>>,
     /// Where SQLite keeps the connection that is using the file, once it has told us.
     handle: *const *mut sqlite3,
     /// The locking mode may have changed unseen, and has not been reset since.
     may_be_exclusive: bool,
     is_locked: bool,
+    /// SQLite calls [`fetch`] before it uses any page but the first, even one in its cache.
+    is_mapped: bool,
+    /// The present lock was found in exclusive mode, so it may be that of an earlier transaction.
+    may_have_kept_lock: bool,
     /// While this is set, SQLite's locks do not reach the connection.
     disguise: Option<Disguise>,
     /// The connection has prepared an `ATTACH` whose name is no literal. Only a main database's counts.
@@ -46,21 +55,34 @@ pub struct File {
     chained: *mut authorizer::Chained,
 }
 
-static METHODS: sqlite3_io_methods = method_table!();
+static METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 3,
+    xFetch: Some(fetch),
+    xUnfetch: Some(unfetch),
+    ..method_table!()
+};
 
 impl File {
     /// # Safety
     ///
     /// `at` has room for a `File`, and SQLite will close it once.
-    pub unsafe fn place(at: *mut sqlite3_file, library: Library, guarded: Guarded<Connection>) {
+    pub unsafe fn place(
+        at: *mut sqlite3_file,
+        library: Library,
+        address: Address,
+        guarded: Guarded<Connection>,
+    ) {
         let base = sqlite3_file { pMethods: &METHODS };
         let file = File {
             base,
             library,
+            address: address.into(),
             guarded: guarded.into(),
             handle: null(),
             may_be_exclusive: true,
             is_locked: false,
+            is_mapped: false,
+            may_have_kept_lock: false,
             disguise: None,
             has_seen_computed_name: false,
             chained: null_mut(),
@@ -78,13 +100,7 @@ unsafe fn with(
 ) -> c_int {
     // SAFETY: see the top.
     shield(otherwise, || unsafe {
-        let outcome = (*file.cast::<File>()).guarded.call(otherwise, |connection| {
-            let outcome = call(connection);
-            if let Err(Failure::Gone(_)) = outcome {
-                connection.set_told_of_end(true);
-            }
-            outcome
-        });
+        let outcome = (*file.cast::<File>()).guarded.call(otherwise, call);
         // A connection recovers from a failure only when SQLite unlocks it.
         if outcome.is_err() {
             _ = keep_normal_mode(file);
@@ -93,70 +109,37 @@ unsafe fn with(
     })
 }
 
-/// Takes the database out of exclusive mode, if it may have got into it.
-unsafe fn keep_normal_mode(file: *mut sqlite3_file) -> Result<(), c_int> {
-    // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
-    unsafe {
-        // The main database declines every pragma that names none.
-        let is_exposed = |it: &Schema| (*file.cast::<File>()).may_be_exclusive || !it.is_main();
-        let Some(schema) = schema(file).filter(is_exposed) else { return Ok(()) };
-        restore_authorizer(&schema);
-        schema.control_own_file(FCNTL_RESET_LOCKING_MODE)
-    }
-}
-
-unsafe fn on_reset_of_mode(file: *mut sqlite3_file) -> Result<(), c_int> {
-    // SAFETY: see the top. The file is borrowed only after the statements of the reset.
-    unsafe {
-        let is_normal = schema(file).map_or(Ok(true), |it| locking_mode::reset(&it))?;
-        let own = &mut *file.cast::<File>();
-        if own.may_be_exclusive && !is_normal {
-            // SQLite could keep this lock, and answer from its snapshot without another call.
-            return own.guarded.call(SQLITE_IOERR_LOCK, |_| Err(Failure::MayBeExclusive));
-        }
-        own.may_be_exclusive = false;
-        Ok(())
-    }
-}
-
-/// Puts our authorizer back if the program has replaced it, since a pragma may then have gone unseen.
-/// Beside a main tenant it is not needed for that, until `sqlite3_deserialize` replaces the tenant.
+/// Runs a `call` that cannot fail on the file's connection. `None` if that has failed for good.
 ///
 /// # Safety
 ///
-/// `tenant` is a tenant's, and no file of its connection is borrowed.
-pub unsafe fn restore_authorizer(tenant: &Schema) {
+/// `file` is a tenant's that is open, and is not borrowed.
+pub unsafe fn ask<T>(
+    file: *mut sqlite3_file,
+    call: impl FnOnce(&mut Connection) -> T,
+) -> Option<T> {
     // SAFETY: as above.
-    unsafe {
-        if !tenant.is_main_a_tenant()
-            && !authorizer::restore(tenant, &mut (*tenant.file().cast::<File>()).chained)
-        {
-            tenant.tenants().for_each(|it| doubt_mode(it.file()));
-        }
-    }
+    unsafe { (*file.cast::<File>()).guarded.call(SQLITE_IOERR, |it| Ok(call(it))).ok() }
 }
 
 /// # Safety
 ///
 /// `file` is a tenant's that is open, and is not borrowed. So it is for the next two functions.
-pub unsafe fn doubt_mode(file: *mut sqlite3_file) {
-    // SAFETY: as above.
-    unsafe { (*file.cast::<File>()).may_be_exclusive = true };
-}
-
 pub unsafe fn has_seen_computed_name(file: *mut sqlite3_file) -> bool {
     // SAFETY: as above.
     unsafe { (*file.cast::<File>()).has_seen_computed_name }
 }
 
-/// Does between statements what a lock would otherwise have to do, or be refused for.
-pub unsafe fn settle_mode(file: *mut sqlite3_file) {
+/// The code and the reason, if the second step of the opening has failed.
+pub unsafe fn refusal(file: *mut sqlite3_file) -> Option<(c_int, Failure)> {
     // SAFETY: as above.
-    unsafe {
-        if (*file.cast::<File>()).may_be_exclusive {
-            _ = keep_normal_mode(file);
-        }
-    }
+    let guarded = unsafe { &(*file.cast::<File>()).guarded };
+    guarded.refusal.zip(guarded.last_failure.clone())
+}
+
+pub unsafe fn is_reloading(file: *mut sqlite3_file) -> bool {
+    // SAFETY: as above.
+    unsafe { matches!((*file.cast::<File>()).disguise, Some(Disguise::Shifted { .. })) }
 }
 
 /// # Safety
@@ -169,64 +152,9 @@ pub unsafe fn note_computed_name(connection: &Schema) {
     }
 }
 
-/// For a shared lock that is being granted. Tells whether SQLite will now use no schema of another history.
-unsafe fn settle_schema(schema: &Schema) -> bool {
-    let (file, own) = (schema.file(), schema.file().cast::<File>());
-    // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
-    unsafe {
-        match (*own).guarded.call(SQLITE_IOERR_LOCK, Connection::is_cookie_in_doubt) {
-            Ok(true) => {}
-            outcome => return outcome.is_ok(),
-        }
-        if !is_reading_a_schema(file) {
-            set_disguise(file, Some(Disguise::shifted()));
-            let is_checked = schema.control_own_file(FCNTL_RELOAD_SCHEMAS).is_ok();
-            // Within a virtual table's constructor, SQLite defers the reload.
-            let has_reloaded =
-                matches!((*own).disguise, Some(Disguise::Shifted { has_reloaded: true, .. }));
-            set_disguise(file, None);
-            if !is_checked || !has_reloaded {
-                return false;
-            }
-        }
-        let code = with(file, SQLITE_IOERR_LOCK, |connection| {
-            connection.trust_cookie();
-            Ok(SQLITE_OK)
-        });
-        code == SQLITE_OK
-    }
-}
-
 unsafe fn is_reading_a_schema(file: *mut sqlite3_file) -> bool {
     // SAFETY: see the top.
     unsafe { schema(file).is_some_and(|it| it.is_reading_a_schema() == Ok(true)) }
-}
-
-unsafe fn set_disguise(file: *mut sqlite3_file, disguise: Option<Disguise>) {
-    // SAFETY: see the top.
-    unsafe {
-        (*file.cast::<File>()).disguise = disguise;
-        with(file, SQLITE_IOERR_LOCK, |connection| {
-            connection.drop_cache_of_sqlite();
-            if let Some(Disguise::Decoy { .. }) = disguise {
-                connection.set_told_of_end(false);
-            }
-            Ok(SQLITE_OK)
-        });
-    }
-}
-
-/// For a `COMMIT` that can never succeed, but which SQLite repeats for its whole `busy_timeout`.
-unsafe fn let_other_writers_pass(file: *mut sqlite3_file) {
-    // SAFETY: see the top. SQLite is calling no other file of the connection, and this one is not borrowed.
-    unsafe {
-        for tenant in schema(file).iter().flat_map(Schema::tenants) {
-            _ = (*tenant.file().cast::<File>()).guarded.call(SQLITE_IOERR_LOCK, |connection| {
-                connection.let_other_writers_pass();
-                Ok(())
-            });
-        }
-    }
 }
 
 /// # Safety
@@ -270,14 +198,6 @@ fn ok((): ()) -> c_int {
     SQLITE_OK
 }
 
-fn lock_of(level: c_int) -> Lock {
-    match level {
-        SQLITE_LOCK_NONE => Lock::None,
-        SQLITE_LOCK_SHARED => Lock::Read,
-        _ => Lock::Write,
-    }
-}
-
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     // SAFETY: see the top. Nothing uses the file after this, so its contents are ours to drop.
     shield(SQLITE_IOERR_CLOSE, || unsafe {
@@ -303,19 +223,26 @@ unsafe extern "C" fn read(
     // SAFETY: see the top.
     unsafe {
         let buffer = zeroed(buffer, length);
-        let (schema, disguise) = (schema(file), (*file.cast::<File>()).disguise);
-        if let Some(Disguise::Decoy { cookie, code }) = disguise {
-            let is_header = schema_check::read_decoy(buffer, offset as u64, cookie);
-            return if is_header { SQLITE_OK } else { code };
+        if (*file.cast::<File>()).guarded.is_unstarted() {
+            return SQLITE_IOERR_SHORT_READ;
         }
-        with(file, SQLITE_IOERR_READ, |connection| {
-            if let Some(schema) = schema.filter(|_| connection.take_large_reads()) {
+        let (schema, disguise) = (schema(file), (*file.cast::<File>()).disguise);
+        if let Some(Disguise::Decoy { cookie }) = disguise {
+            let is_header = schema_check::read_decoy(buffer, offset as u64, cookie);
+            return if is_header { SQLITE_OK } else { SQLITE_IOERR_READ };
+        }
+        let code = with(file, SQLITE_IOERR_READ, |connection| {
+            if let Some(schema) = schema.as_ref().filter(|_| connection.take_large_reads()) {
                 _ = schema.move_journals_to_files();
             }
             let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
             disguise.inspect(|it| it.shift(buffer, offset as u64));
             Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
-        })
+        });
+        match (code, schema) {
+            (SQLITE_OK | SQLITE_IOERR_SHORT_READ, _) | (_, None) => code,
+            (_, Some(schema)) => schema_check::code_of_failed_read(&schema, code),
+        }
     }
 }
 
@@ -363,104 +290,6 @@ unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int6
     }
 }
 
-unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
-    // SAFETY: see the top.
-    unsafe {
-        match (*file.cast::<File>()).disguise {
-            Some(Disguise::Decoy { code, .. }) => return code,
-            Some(Disguise::Shifted { by, has_reloaded }) if level == SQLITE_LOCK_SHARED => {
-                let has_reloaded = has_reloaded || is_reading_a_schema(file);
-                (*file.cast::<File>()).disguise = Some(Disguise::Shifted { by, has_reloaded });
-                return SQLITE_OK;
-            }
-            Some(Disguise::Shifted { .. }) => return SQLITE_IOERR_LOCK,
-            None => {}
-        }
-        // A commit asks for this level in every database before it syncs any. Once it has synced
-        // one, it is too late to say "busy".
-        let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
-            && schema(file).is_some_and(|it| it.is_between_transactions() && it.follows_another());
-        // It is the last chance too for a `COMMIT` that has nothing to sync. That statement only reads.
-        let is_idle_commit = level == SQLITE_LOCK_EXCLUSIVE
-            && schema(file).is_some_and(|it| {
-                !it.has_journal() && it.intent() == Intent::Read && it.turn() == Turn::Only
-            });
-        // In exclusive mode, this would be SQLite's last request for a lock.
-        if let (Err(code), SQLITE_LOCK_SHARED) = (keep_normal_mode(file), level) {
-            return schema(file).map_or(code, |it| schema_check::code_of_refusal(&it, code));
-        }
-        // A query's open cursor may be the beginning of a transaction that writes.
-        let will_write = level == SQLITE_LOCK_SHARED
-            && schema(file).is_some_and(|it| it.intent() == Intent::Write);
-        let intent = if will_write { Intent::Write } else { Intent::Unknown };
-        let mut is_hopeless = false;
-        let code = with(file, SQLITE_IOERR_LOCK, |connection| {
-            let locked = connection.lock(lock_of(level), intent);
-            if locked == Err(Failure::Storeless) {
-                busy_wait::cut_short();
-            }
-            locked?;
-            if is_last_chance {
-                connection
-                    .renew_lock()
-                    .inspect_err(|it| is_hopeless = *it == Failure::Overtaken)?;
-            } else if is_idle_commit {
-                connection.commit_if_unchanged()?;
-            }
-            Ok(SQLITE_OK)
-        });
-        if is_hopeless {
-            let_other_writers_pass(file);
-        }
-        let (SQLITE_LOCK_SHARED, Some(schema)) = (level, schema(file)) else { return code };
-        match code {
-            SQLITE_OK => on_shared_lock(&schema),
-            _ => match schema_check::decoy_for(&schema, code) {
-                None => schema_check::code_of_refusal(&schema, code),
-                decoy => {
-                    set_disguise(file, decoy);
-                    SQLITE_OK
-                }
-            },
-        }
-    }
-}
-
-unsafe fn on_shared_lock(schema: &Schema) -> c_int {
-    let file = schema.file();
-    // SAFETY: see the top.
-    unsafe {
-        (*file.cast::<File>()).is_locked = true;
-        if !schema.is_main() {
-            statement_hook::install(schema);
-        }
-        if settle_schema(schema) {
-            return SQLITE_OK;
-        }
-        unlock(file, SQLITE_LOCK_NONE);
-        let code = with(file, SQLITE_IOERR_LOCK, |_| Err(Failure::SchemaInDoubt));
-        schema_check::code_of_refusal(schema, code)
-    }
-}
-
-unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
-    // SAFETY: see the top.
-    unsafe {
-        match (*file.cast::<File>()).disguise {
-            Some(Disguise::Decoy { .. }) => set_disguise(file, None),
-            Some(Disguise::Shifted { .. }) => return SQLITE_OK,
-            None => {}
-        }
-        if level == SQLITE_LOCK_NONE {
-            (*file.cast::<File>()).is_locked = false;
-        }
-        with(file, SQLITE_IOERR_UNLOCK, |connection| {
-            connection.unlock(lock_of(level));
-            Ok(SQLITE_OK)
-        })
-    }
-}
-
 /// SQLite asks only when it has found a journal, which it never does.
 unsafe extern "C" fn check_reserved_lock(_: *mut sqlite3_file, is_held: *mut c_int) -> c_int {
     // SAFETY: see the top.
@@ -483,16 +312,14 @@ unsafe extern "C" fn file_control(
                 connection.overwrites_file = true;
                 Ok(SQLITE_OK)
             }),
-            SQLITE_FCNTL_PDB => {
-                (*file.cast::<File>()).handle = argument.cast();
-                if let Some(schema) = schema(file).filter(Schema::is_being_attached) {
-                    // The connection may be older than the extension.
-                    guard_connection(schema.library(), *argument.cast());
-                    // SQLite ignores an error here, but the first lock checks the mode again.
-                    _ = locking_mode::end_exclusive_default(&schema);
+            SQLITE_FCNTL_MMAP_SIZE => {
+                // A negative size only asks, and gets no answer.
+                if let bytes @ 0.. = *argument.cast::<sqlite3_int64>() {
+                    (*file.cast::<File>()).is_mapped = bytes > 0;
                 }
-                SQLITE_OK
+                SQLITE_NOTFOUND
             }
+            SQLITE_FCNTL_PDB => on_connection(file, argument.cast()),
             FCNTL_RESET_LOCKING_MODE => on_reset_of_mode(file).err().unwrap_or(SQLITE_OK),
             FCNTL_RELOAD_SCHEMAS => match schema(file).as_ref().map(schema_check::reload) {
                 Some(false) => SQLITE_ERROR,
@@ -501,6 +328,28 @@ unsafe extern "C" fn file_control(
             _ => SQLITE_NOTFOUND,
         }
     })
+}
+
+unsafe fn on_connection(file: *mut sqlite3_file, handle: *const *mut sqlite3) -> c_int {
+    // SAFETY: see the top. A main database that is a tenant has another `File`.
+    unsafe {
+        (*file.cast::<File>()).handle = handle;
+        let attached = schema(file).filter(Schema::is_being_attached);
+        let is_allowed = attached.as_ref().is_none_or(|it| {
+            let main = it.tenants().find(Schema::is_main);
+            let main = main.map(|main| &*(*main.file().cast::<File>()).address);
+            (*file.cast::<File>()).address.may_be_attached_to(main)
+        });
+        let own = &mut *file.cast::<File>();
+        opening::finish(&mut own.guarded, &own.address, is_allowed);
+        if let Some(schema) = attached {
+            // The connection may be older than the extension.
+            guard_connection(schema.library(), *handle);
+            // SQLite ignores an error here, but the first lock checks the mode again.
+            _ = locking_mode::end_exclusive_default(&schema);
+        }
+        SQLITE_OK
+    }
 }
 
 unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_int {
@@ -572,6 +421,11 @@ unsafe fn on_pragma(
         let pragma = pragma::read(&schema, &name, host::text(*value).as_deref());
         if let Ok(Pragma::Declined) = pragma {
             pragma::turn_into_query(*value);
+        }
+        if let Ok(Pragma::Serialize) = pragma
+            && let Err(code) = check_lock_is_fresh(file)
+        {
+            return code;
         }
         pragma.and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
     };
