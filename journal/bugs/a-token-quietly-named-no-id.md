@@ -26,3 +26,8 @@ the cluster, and no cluster has been named whose tenant could be mistaken.
 
 An issuer that has a URL needs the cluster, or else `--tenant-id` or `--offline`. One that issues a token before it creates the tenant must
 change the order, or pass `--offline`.
+
+## What the failure uncovered
+
+The lookup insisted on TLS whenever the keys' directory had a `ca.crt`. So on a cluster with tokens and without TLS, no token had ever got
+an id. That file is now the default only for an `https://` URL, which `a_tenants_id_is_asked_without_tls_of_a_cluster_that_has_none` shows.

@@ -98,7 +98,8 @@ impl IdLookup {
         let mut claims = Claims::lasting(Scope::Read(name.clone()), LOOKUP_TOKEN_LIFETIME);
         // Whichever tenant has the name must take it, even if this clock is behind.
         claims.issued = IssueTime { unix_ms: claims.expiry_unix_seconds * 1000 };
-        let authority = self.tls_ca.clone().or(Some(keyring.authority()).filter(|it| it.exists()));
+        let own = Some(keyring.authority()).filter(|it| url.contains("https:") && it.exists());
+        let authority = self.tls_ca.clone().or(own);
         let options = ClientOptions {
             deadline: self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST),
             network: authority.as_deref().map(trusting).transpose()?.unwrap_or_default(),

@@ -118,6 +118,17 @@ async fn a_controller_leads_on_an_etcd_that_admits_only_the_clusters_certificate
 }
 
 #[tokio::test]
+async fn a_tenants_id_is_asked_without_tls_of_a_cluster_that_has_none() {
+    let dir = scratch();
+    let dir = dir.path();
+    make_keys(dir).await;
+    let line = format!("controller --dir records --listen 127.0.0.1:0 {TOKENS}");
+    let (_controller, url) = start(dir, &line).await;
+    let complaint = run(dir, &format!("token issue read shop --url {url}")).await.unwrap_err();
+    assert!(complaint.contains("unavailable") && !complaint.contains("TLS"), "{complaint}");
+}
+
+#[tokio::test]
 async fn a_role_whose_keys_do_not_fit_says_so_and_does_not_start() {
     let dir = scratch();
     let dir = dir.path();
