@@ -243,11 +243,11 @@ impl Args {
         };
         let page = self.page.context("give --page")?;
         // Two commands that choose the same position must not take each other's entry for their own.
-        // Equal entries for a position that the user has named are one entry.
-        let (lsn, mut changes) = match self.lsn {
-            Some(lsn) => (lsn, Vec::new()),
-            None => (Lsn(newest.0.saturating_add(1)), signature(page)?.into()),
-        };
+        // Equal entries for a position that the user has named are one entry, and so are equal drops,
+        // which a full tenant takes only without other changes.
+        let lsn = self.lsn.unwrap_or(Lsn(newest.0.saturating_add(1)));
+        let is_signed = self.lsn.is_none() && !matches!(change, Change::Drop { .. });
+        let mut changes = if is_signed { signature(page)?.into() } else { Vec::new() };
         changes.push((page, change));
         Ok(vec![DatedEntry { entry: Entry { lsn, changes }, unix_ms: self.time }])
     }

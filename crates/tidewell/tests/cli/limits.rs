@@ -47,6 +47,16 @@ async fn limits_are_set_one_by_one_and_bad_ones_change_nothing() {
 }
 
 #[tokio::test]
+async fn a_full_tenant_takes_a_commands_drop() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a --stored-bytes 1").await;
+    shell.text("append a --page 1 --add 1").await;
+    shell.fails("append a --page 1 --add 1", "limit stored_bytes of 1").await;
+    shell.text("append a --page 0 --drop-through end").await;
+    assert_eq!(shell.bytes("get a 1").await[0], 0);
+}
+
+#[tokio::test]
 async fn usage_lasts_through_a_restore_and_an_undelete_and_a_new_tenant_counts_from_zero() {
     let Site { shell, cluster, .. } = &Site::new(1).await;
     let reads =
