@@ -40,6 +40,8 @@ pub struct Evidence {
     /// The first position of the newest run in a delta.
     newest: Lsn,
     is_in_inputs: bool,
+    /// Whether a run has begun with a base at the position of the claim's.
+    has_own_base: bool,
     has_skipped_base: bool,
 }
 
@@ -62,8 +64,12 @@ impl Evidence {
                 let may_reach_above = stratum.end() > base;
                 self.spare = if may_reach_above { run.records.saturating_sub(1).into() } else { 0 };
             }
-            // The job has most likely begun with this very base.
-            Taken::Above { .. } if run.is_base => (self.least, self.spare) = (records.into(), 0),
+            // The job has begun with this base, or with an earlier one at the same position.
+            Taken::Above { .. } if run.is_base => {
+                let above_earlier = self.spare.saturating_add(self.least as u32);
+                self.spare = if self.has_own_base { above_earlier } else { 0 };
+                (self.least, self.has_own_base) = (records.into(), true);
+            }
             Taken::Above { .. } => self.spare += records,
         }
         self.chain = if run.is_base { records } else { self.chain.saturating_add(records) };
@@ -133,6 +139,13 @@ mod tests {
         assert!(!fits(&[(20, 3, PLAIN), (40, 2, BASE)], (5, 4, 50)));
         assert!(fits(&[(20, 2, PLAIN), (40, 1, PLAIN), (40, 2, BASE)], (5, 4, 50)));
         assert!(fits(&[(20, 130, PLAIN), (400, 2, BASE)], (5, 131, 500)));
+    }
+
+    #[test]
+    fn a_cut_at_the_lsn_of_a_logged_base_need_not_be_the_jobs_base() {
+        let runs = [(20, 131, BASE), (20, 3, BASE)];
+        let counts = [1, 2, 132, 133].map(|count| fits(&runs, (20, count, 30)));
+        assert_eq!(counts, [false, true, true, false]);
     }
 
     #[test]
