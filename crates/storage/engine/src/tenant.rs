@@ -529,7 +529,7 @@ impl Tenant {
         Ok(self.progress())
     }
 
-    /// Begins to make the log durable through `lsn`, unless too many flushes are unfinished.
+    /// Begins to make the log durable through `lsn`, at once unless many flushes are unfinished.
     pub fn begin_flush(&self, lsn: Lsn) {
         flush::request_flush(&self.0, lsn);
     }

@@ -78,17 +78,16 @@ pub async fn flush_through(
     }
 }
 
-/// Begins or queues the flush of the open memtable, if that holds `lsn` and few flushes are unfinished.
+/// Begins the flush of the open memtable if that holds `lsn`, or queues it behind the next commit.
 pub fn request_flush(attachment: &Arc<Attachment>, lsn: Lsn) {
     let context = &attachment.context;
     let has_room = context.needed_log_memory_bytes() + FLUSH_BYTES <= context.log_limit_bytes();
-    if attachment.reader.view.load().unsaved.len() > if has_room { MAX_UNSAVED } else { 1 } {
-        return;
-    }
     let mut log = attachment.writer.log.lock();
     let Some(open) = log.open.as_ref().filter(|open| open.layer.start() < lsn) else { return };
-    // A commit looks at the flag after it has raised the durable position, so it cannot miss it.
-    if is_small(attachment, open) && attachment.progress().durable.lsn < log.small_flush_end {
+    // A commit looks at the flag after it has changed the view and the marks, so it cannot miss it.
+    if attachment.reader.view.load().unsaved.len() > if has_room { MAX_UNSAVED } else { 1 }
+        || is_small(attachment, open) && attachment.progress().durable.lsn < log.small_flush_end
+    {
         log.is_flush_queued = true;
     } else {
         freeze(attachment, &mut log);

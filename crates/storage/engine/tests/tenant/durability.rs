@@ -36,6 +36,22 @@ fn the_durable_position_never_passes_a_flush_that_is_stuck() {
 }
 
 #[test]
+fn a_flush_that_is_begun_behind_many_unfinished_ones_follows_them_without_a_timer() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_inline_layers());
+        let mut checked = Checked::create(&server, "a").await;
+        let uploads = server.bucket.hold(is_layer_write);
+        for _ in 0..12 {
+            checked.touch(0..4).await;
+            checked.tenant.begin_flush(checked.tip());
+        }
+        drop(uploads);
+        sleep(SECOND).await;
+        assert_eq!(checked.tenant.progress().durable, checked.end());
+    });
+}
+
+#[test]
 fn nothing_is_reported_durable_before_its_commit_is_confirmed() {
     simulate(async {
         let server = Server::new(Setup::manual());
