@@ -19,3 +19,6 @@ needs no flush. A user's migration checks for that case and does nothing, but th
 ## The fix
 
 Those moves are now dropped too if the tenant is on their target. The seed passes, and the test is `a_drain_does_not_attach_a_tenant_again`.
+
+An independent test of moves, by a model, showed the same loss on real processes. A planned move now remembers its owner's server as well as the generation,
+so it is dropped wherever that generation turns up. The model `hand_over` has this bug as the flaw `MovesToThePresentOwner`.

@@ -12,7 +12,9 @@ use tidewell_index::{
 };
 use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
 use tidewell_store::Store;
-use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, ServerId, TenantSettings};
+use tidewell_types::{
+    Digest, Generation, IndexState, Lsn, Mark, PageNo, SuccessorId, TenantSettings,
+};
 
 use crate::bucket::{self, tenant};
 use crate::{Target, paused};
@@ -105,7 +107,7 @@ fn flush(owner: &Committer) -> Edit {
 }
 
 fn hand_over(owner: &Committer) -> Edit {
-    Edit { successor: Some(ServerId(7)), ..flush(owner) }
+    Edit { successor: Some(SuccessorId(7)), ..flush(owner) }
 }
 
 fn merge_oldest(owner: &Committer) -> Edit {

@@ -2,6 +2,8 @@
 //!
 //! - Every step may be put off for ever, and the order to hand over may arrive any number of times.
 //! - The leader may die at any moment. The next one has no record of the move, or that of its attach.
+//! - The target's process may be replaced once it expects the tenant. The *former* process lives on, cut
+//!   off from the leader. If the move had not been ordered yet, it is repeated with the new process.
 //! - Nothing is forced and no server crashes, so no acknowledged append may be lost.
 //! - The owner's last lease is measured on the slowest clock, and the target's wait on the fastest.
 //!
@@ -39,6 +41,14 @@ pub enum Flaw {
     ProlongsUnasked,
     /// The leader moves a tenant on without a flush because it has not opened the target.
     MovesOnUnasked,
+    /// The last index names the target's server, and so every process that has expected the tenant.
+    NamesAServer,
+    /// The leader prolongs on the word of the server's present process, whichever the index names.
+    AsksThePresentProcess,
+    /// A target that opens by itself has taken WAL before that, as other attachments may.
+    TakesEarlyWal,
+    /// A later leader makes a move that it had planned, although the tenant turns out to be there.
+    MovesToThePresentOwner,
 }
 
 /// The name of a step.
@@ -53,6 +63,8 @@ pub enum Step {
     LeaderProlongs,
     LeaderOpensTarget,
     LeaderMovesOn,
+    LeaderPlansMove,
+    LeaderMakesPlannedMove,
     LeaderDies,
     TermBegins,
     OwnerRegisters,
@@ -67,6 +79,10 @@ pub enum Step {
     TargetAttaches,
     TargetOpensAlone,
     TargetAcknowledges,
+    TargetTakesEarlyWal,
+    TargetIsReplaced,
+    FormerAttaches,
+    FormerOpensAlone,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -109,6 +125,10 @@ enum Leader {
 pub struct World {
     owner: Owner,
     target: Target,
+    /// The process that the target has replaced.
+    former: Option<Target>,
+    /// Whether the order to hand over has that process's session.
+    names_former: bool,
     leader: Leader,
     is_later_term: bool,
     is_ordered: bool,
@@ -125,6 +145,19 @@ pub struct World {
     target_has_wal: bool,
     /// Whether an attach has replaced the target with no flush.
     has_moved_on: bool,
+    has_attach_index: bool,
+    has_planned_move: bool,
+    /// Whether a leader has renewed the target's lease.
+    is_listed: bool,
+    /// Whether the target holds unsaved WAL from before it opened, and whether it has shown that unlisted.
+    has_early_wal: bool,
+    has_shown_early_wal: bool,
+}
+
+impl World {
+    fn has_open_successor(&self) -> bool {
+        self.target == Target::Open || self.former == Some(Target::Open)
+    }
 }
 
 impl Move {
@@ -136,6 +169,8 @@ impl Move {
         let &World { owner, target, leader, is_later_term, .. } = world;
         let is_attaching = matches!(leader, Leader::Attaching | Leader::AttachingOnRecord);
         let has_later_leader = is_later_term && leader != Leader::Dead;
+        let may_attach =
+            world.is_last_index_stored && !world.has_attach_index && !world.has_moved_on;
         match step {
             Step::TimePasses => true,
             Step::TargetExpects => target == Target::Unaware && !is_later_term,
@@ -148,8 +183,9 @@ impl Move {
                 leader == Leader::HandingOver && matches!(owner, Owner::Confirmed | Owner::Ended)
             }
             Step::LeaderProlongs => {
+                let is_named = !world.names_former || self.has(Flaw::AsksThePresentProcess);
                 matches!(leader, Leader::HandingOver | Leader::Attaching)
-                    && (target == Target::Expecting || self.has(Flaw::ProlongsUnasked))
+                    && (target == Target::Expecting && is_named || self.has(Flaw::ProlongsUnasked))
             }
             Step::LeaderOpensTarget => {
                 leader == Leader::Attaching
@@ -158,6 +194,10 @@ impl Move {
             }
             Step::LeaderMovesOn => {
                 is_attaching && (target == Target::Dismissed || self.has(Flaw::MovesOnUnasked))
+            }
+            Step::LeaderPlansMove => leader == Leader::Unchecked,
+            Step::LeaderMakesPlannedMove => {
+                world.has_planned_move && leader == Leader::ServingTarget
             }
             Step::LeaderDies => leader != Leader::Dead,
             Step::TermBegins => leader == Leader::Dead,
@@ -178,21 +218,32 @@ impl Move {
             Step::LastIndexLands => world.is_last_index_sent,
             Step::OwnerLearnsOutcome => owner == Owner::Proposed && world.is_last_index_stored,
             Step::OwnerEnds => owner == Owner::Confirmed,
-            Step::TargetAttaches => {
-                target == Target::Expecting && world.is_last_index_stored && !world.has_moved_on
-            }
-            Step::TargetOpensAlone => target == Target::Attached(0),
+            Step::TargetAttaches => target == Target::Expecting && may_attach,
+            Step::TargetOpensAlone => target == Target::Attached(0) && !world.names_former,
             Step::TargetAcknowledges => target == Target::Open && !world.has_moved_on,
+            Step::TargetTakesEarlyWal => {
+                matches!(target, Target::Attached(_)) && self.has(Flaw::TakesEarlyWal)
+            }
+            Step::TargetIsReplaced => target == Target::Expecting && world.former.is_none(),
+            Step::FormerAttaches => {
+                let is_named = world.names_former || self.has(Flaw::NamesAServer);
+                world.former == Some(Target::Expecting) && is_named && may_attach
+            }
+            Step::FormerOpensAlone => world.former == Some(Target::Attached(0)),
         }
     }
 
     fn take(self, step: Step, world: &mut World) {
         match step {
             Step::TimePasses => {
-                let wait =
-                    if let Target::Attached(it) = &mut world.target { Some(it) } else { None };
+                let waits = [Some(&mut world.target), world.former.as_mut()].map(|it| match it {
+                    Some(Target::Attached(ticks)) => Some(ticks),
+                    _ => None,
+                });
                 let route = (!self.has(Flaw::ConfirmsForEver)).then_some(&mut world.route_ticks);
-                for ticks in [wait, route, world.last_lease_ticks.as_mut()].into_iter().flatten() {
+                for ticks in
+                    waits.into_iter().chain([route, world.last_lease_ticks.as_mut()]).flatten()
+                {
                     *ticks = ticks.saturating_sub(1);
                 }
             }
@@ -205,7 +256,7 @@ impl Move {
             Step::LeaderOrdersAttach => world.leader = Leader::Attaching,
             Step::LeaderOpensTarget => {
                 (world.leader, world.target) = (Leader::ServingTarget, Target::Open);
-                world.route_ticks = 0;
+                (world.route_ticks, world.is_listed) = (0, true);
             }
             // Both run from before the target's word, so they are longest if nothing is delayed.
             Step::LeaderProlongs => {
@@ -213,7 +264,15 @@ impl Move {
                 world.last_lease_ticks = world.last_lease_ticks.and(Some(LEASE_TICKS));
             }
             Step::LeaderMovesOn => world.has_moved_on = true,
-            Step::LeaderDies => (world.leader, world.route_ticks) = (Leader::Dead, 0),
+            Step::LeaderPlansMove => world.has_planned_move = true,
+            Step::LeaderMakesPlannedMove => {
+                world.has_planned_move = false;
+                world.has_moved_on |= self.has(Flaw::MovesToThePresentOwner);
+            }
+            Step::LeaderDies => {
+                (world.leader, world.route_ticks, world.has_planned_move) =
+                    (Leader::Dead, 0, false);
+            }
             Step::TermBegins => (world.leader, world.is_later_term) = (Leader::Unchecked, true),
             Step::OwnerRegisters => {
                 world.has_owner_left_session = true;
@@ -223,7 +282,7 @@ impl Move {
                 }
             }
             Step::TargetRegisters if world.target == Target::Open => {
-                world.leader = Leader::ServingTarget;
+                (world.leader, world.is_listed) = (Leader::ServingTarget, true);
             }
             Step::TargetRegisters => world.target = Target::Dismissed,
             Step::OwnerAcknowledges => world.owner_has_wal = true,
@@ -242,9 +301,24 @@ impl Move {
                 world.last_lease_ticks.get_or_insert(LEASE_TICKS);
             }
             Step::OwnerEnds => world.owner = Owner::Ended,
-            Step::TargetAttaches => world.target = Target::Attached(LEASE_TICKS),
+            Step::TargetAttaches => {
+                (world.target, world.has_attach_index) = (Target::Attached(LEASE_TICKS), true);
+            }
             Step::TargetOpensAlone => world.target = Target::Open,
-            Step::TargetAcknowledges => world.target_has_wal = true,
+            Step::TargetAcknowledges => {
+                world.target_has_wal = true;
+                world.has_shown_early_wal |= world.has_early_wal && !world.is_listed;
+            }
+            Step::TargetTakesEarlyWal => world.has_early_wal = true,
+            Step::TargetIsReplaced => {
+                (world.former, world.target) = (Some(world.target), Target::Unaware);
+                world.names_former = world.is_ordered;
+            }
+            Step::FormerAttaches => {
+                (world.former, world.has_attach_index) =
+                    (Some(Target::Attached(LEASE_TICKS)), true);
+            }
+            Step::FormerOpensAlone => world.former = Some(Target::Open),
         }
     }
 }
@@ -266,7 +340,19 @@ impl Model for Move {
         let of_its_end =
             [TimePasses, LeaderProlongs, LastIndexLands, OwnerLearnsOutcome, OwnerEnds];
         let of_target = [TargetExpects, TargetAttaches, TargetOpensAlone, TargetAcknowledges];
-        let all = [&of_leaders[..], &of_terms, &of_owner, &of_its_end, &of_target].concat();
+        let of_plans = [LeaderPlansMove, LeaderMakesPlannedMove];
+        let of_former = [TargetIsReplaced, FormerAttaches, FormerOpensAlone];
+        let all = [
+            &of_leaders[..],
+            &of_terms,
+            &of_plans,
+            &of_owner,
+            &of_its_end,
+            &of_target,
+            &[TargetTakesEarlyWal],
+            &of_former,
+        ]
+        .concat();
         for step in all.into_iter().filter(|&step| self.is_possible(step, world)) {
             let mut after = world.clone();
             self.take(step, &mut after);
@@ -289,16 +375,19 @@ impl Model for Move {
                     || it.target_has_wal && it.has_moved_on)
             }),
             Property::always("no replaced owner can answer", |_, it: &World| {
-                it.target != Target::Open
+                !it.has_open_successor()
                     || it.owner == Owner::Ended
                     || it.last_lease_ticks == Some(0)
             }),
             Property::always("no confirmed route names a former owner", |_, it: &World| {
-                it.target != Target::Open || it.leader != Leader::Serving && it.route_ticks == 0
+                !it.has_open_successor() || it.leader != Leader::Serving && it.route_ticks == 0
+            }),
+            Property::always("only a leader lets unsaved WAL be shown", |_, it: &World| {
+                !it.has_shown_early_wal
             }),
             // A target that expects the tenant needs no leader for any further step.
             Property::always("the move needs no leader to end", |_, it: &World| {
-                !it.is_last_index_sent || it.target != Target::Unaware
+                !it.is_last_index_sent || it.target != Target::Unaware || it.names_former
             }),
         ]
     }

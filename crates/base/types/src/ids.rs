@@ -56,6 +56,11 @@ number! {
     /// A page server's number within its cluster.
     ServerId(u32)
 }
+number! {
+    /// Names, in an owner's last index, the one process that may finish the move by itself. It is
+    /// random, since several processes can have the same [`ServerId`].
+    SuccessorId(u32)
+}
 
 /// Gives an id its text, which has a fixed number of digits.
 macro_rules! hexadecimal {

@@ -27,7 +27,7 @@ pub use diff::{PATCH_OVERHEAD_BYTES, differing_ranges};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
 pub use ids::{
     ClusterId, Digest, Generation, Incarnation, Lsn, Mark, Nonce, PageNo, RevocationId, ServerId,
-    TenantId, TenantName,
+    SuccessorId, TenantId, TenantName,
 };
 pub use index::{IndexState, MOST_RETIRED, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_protocol::control::{Expect, Obstacle, Prolong, WARM_LIMIT};
+use tidewell_protocol::control::{Expect, Obstacle, Prolong, Session, WARM_LIMIT};
 use tidewell_protocol::http::{Migrate, Route, TenantState};
 use tidewell_types::{
     Error, ErrorCode, Generation, Incarnation, Revocation, RevocationId, SERVING_LEASE, ServerId,
@@ -54,15 +54,15 @@ impl Lifecycle {
                 }
                 preparation.grant(name, request.server)?;
                 let was_unconfirmed = placement.tenant(name).is_some_and(Tenant::is_unconfirmed);
-                placement
-                    .migrate(name, request, &preparation, now)
-                    .map(|it| Some((was_unconfirmed, it)))
+                let hand_over = placement.migrate(name, request, &preparation, now)?;
+                // The hand-over goes on even if the sender leaves before it has been saved.
+                self.keep_owner_reading(name, preparation.flushed);
+                Ok(Some((was_unconfirmed, hand_over)))
             });
             let Some((was_unconfirmed, hand_over)) = moved.await?? else {
                 sleep(ORDER_POLL).await;
                 continue;
             };
-            self.keep_owner_reading(name, preparation.flushed);
             let state = self.state_once_served(name, deadline).await?;
             let failure =
                 |it: &mut Placement| it.tenant(name)?.hand_over_failure(hand_over?).cloned();
@@ -101,7 +101,7 @@ impl Lifecycle {
         }
         _ = timeout(self.timing.handover, self.servers.publish_heat(&route)).await;
         self.warm(&target, &route).await?;
-        self.announce(&target, name).await?;
+        let expected_in = self.announce(&target, name).await?;
         let server = owner.server;
         let is_leaving =
             self.ledger.without_waiting(|it| it.roster().leaving().contains(&server))?;
@@ -112,11 +112,12 @@ impl Lifecycle {
         } else if !can_commit {
             self.try_store(&target, &route).await?;
         }
-        Ok(Some(Flushed { owner: Owner { server, generation: route.generation }, can_commit }))
+        let owner = Owner { server, generation: route.generation };
+        Ok(Some(Flushed { owner, expected_in, can_commit }))
     }
 
     /// Tells the target to expect the tenant, so that the move needs no leader once it has begun.
-    async fn announce(&self, target: &Run, name: &TenantName) -> Result<(), Error> {
+    async fn announce(&self, target: &Run, name: &TenantName) -> Result<Session, Error> {
         let server = target.server;
         let order = self.ledger.without_waiting(|placement| {
             let Route { tenant, generation, .. } = placement.successor_route(name, server)?;
@@ -124,9 +125,8 @@ impl Lifecycle {
         })?;
         let not_ready = || Error::unavailable(format!("server {server} cannot take {name} now"));
         let order = order.ok_or_else(not_ready)?;
-        self.while_in_touch(target, self.servers.expect(target, &order))
-            .await
-            .map_err(Error::unavailable)
+        let told = self.while_in_touch(target, self.servers.expect(target, &order)).await;
+        told.map(|()| order.session).map_err(Error::unavailable)
     }
 
     /// Prolongs the last lease of an owner that is handing over, for as long as its successor says that

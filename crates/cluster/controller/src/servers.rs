@@ -94,9 +94,10 @@ impl Servers {
                 }),
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Stop { session } => post(STOP_PATH).json(&Stop { tenant, generation, session }),
-            Action::HandOver { session, id, successor } => {
+            Action::HandOver { session, id, successor, successor_id } => {
                 let successor = successor.map(|it| *it);
-                post(HAND_OVER_PATH).json(&HandOver { tenant, generation, session, id, successor })
+                let order = HandOver { tenant, generation, session, id, successor, successor_id };
+                post(HAND_OVER_PATH).json(&order)
             }
             Action::Commit { session, change } => {
                 post(COMMIT_PATH).json(&Commit { tenant, generation, session, change, unix_ms })

@@ -24,7 +24,7 @@ mod job;
 mod receipts;
 mod step;
 
-use tidewell_protocol::control::{Change, EncodedRoot, Head, Obstacle, RetiredIndex};
+use tidewell_protocol::control::{Change, EncodedRoot, Head, Obstacle, RetiredIndex, Session};
 use tidewell_protocol::http::Route;
 use tidewell_types::{ClusterId, Error, Generation, Incarnation, Receipt, ServerId, TokenRule};
 use tokio::time::Instant;
@@ -91,6 +91,8 @@ pub(crate) struct HandOver {
     pub(crate) to: ServerId,
     /// `None` if the owner cannot commit, and is only to stop.
     pub(crate) successor: Option<Route>,
+    /// The session in which `to` expects the tenant. The owner's last index names it.
+    pub(crate) expected_in: Session,
     pub(crate) since: Instant,
 }
 
@@ -122,6 +124,8 @@ pub(crate) struct Takeover {
     loan: Option<Receipt>,
     /// Whether the head may name its server, which then needs no leader to open it (S6).
     may_open_alone: bool,
+    /// The [`HandOver::expected_in`] that led to it, if this leader has ordered that.
+    expected_in: Option<Session>,
     last_root: Option<EncodedRoot>,
 }
 
@@ -169,6 +173,7 @@ impl Takeover {
             has_ended: false,
             loan: None,
             may_open_alone: false,
+            expected_in: None,
             last_root: None,
         })
     }
@@ -337,6 +342,27 @@ impl Tenant {
     /// Whether the newest attachment may be serving, although the leader has not opened it.
     pub(crate) fn may_open_alone(&self) -> bool {
         self.takeover().is_some_and(|it| it.may_open_alone)
+    }
+
+    /// The attachment to which the owner hands over, and the only session that can open it unasked, for as
+    /// long as the leader waits for its attach.
+    pub(crate) fn awaited_successor(&self) -> Option<(Owner, Session)> {
+        match &self.state {
+            TenantState::HandingOver { order, .. } => {
+                let generation = order.successor.as_ref()?.generation;
+                Some((Owner { server: order.to, generation }, order.expected_in))
+            }
+            TenantState::Attaching(it) if it.may_open_alone => {
+                Some((self.newest(), it.expected_in?))
+            }
+            _ => None,
+        }
+    }
+
+    /// The id of the hand-over that its owner has been ordered to make, until that is settled.
+    pub(crate) fn hand_over_id(&self) -> Option<u64> {
+        let TenantState::HandingOver { order, .. } = &self.state else { return None };
+        Some(order.id)
     }
 
     /// The generation of its next attach.

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_resources::{Charge, Meter};
 use tidewell_store::{Store, Tries, Version};
-use tidewell_types::{Generation, IndexState, Nonce, Receipt, ServerId, TenantName};
+use tidewell_types::{Generation, IndexState, Nonce, Receipt, SuccessorId, TenantName};
 
 use crate::clock::Tenure;
 use crate::commit::Committer;
@@ -99,7 +99,7 @@ pub struct Attached {
     map: Option<LayerMap>,
     kept_chunks: Option<Arc<KeptChunks>>,
     replaced_released: bool,
-    named_successor: Option<ServerId>,
+    named_successor: Option<SuccessorId>,
 }
 
 /// Becomes the owner of a name in `generation`, however long that takes. The name may have no
@@ -303,8 +303,8 @@ impl Attached {
         self.replaced_released
     }
 
-    /// The server that the former head named as its owner's successor (rule 20).
-    pub fn named_successor(&self) -> Option<ServerId> {
+    /// The process that the former head named as its owner's successor (rule 20).
+    pub fn named_successor(&self) -> Option<SuccessorId> {
         self.named_successor
     }
 

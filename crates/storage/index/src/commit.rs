@@ -13,7 +13,7 @@ use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
 use tidewell_store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
 use tidewell_types::{
-    Generation, Lsn, Malformed, Mark, ServerId, TenantSettings, TimeRun, UsageCounts,
+    Generation, Lsn, Malformed, Mark, SuccessorId, TenantSettings, TimeRun, UsageCounts,
 };
 
 use crate::borrowers::write_borrower_key;
@@ -63,8 +63,8 @@ pub struct Edit {
     /// The time of the entry at the horizon, if the edit collects the stratum that ends with it.
     /// Without it that entry counts as being as late as any in the stratum.
     pub horizon_entry: Option<TimeRun>,
-    /// Makes this the attachment's last commit, and names the server that is to follow (rule 20).
-    pub successor: Option<ServerId>,
+    /// Makes this the attachment's last commit, and names the process that is to follow (rule 20).
+    pub successor: Option<SuccessorId>,
 }
 
 /// Why a commit was not confirmed.

@@ -12,7 +12,10 @@ fn a_move_keeps_its_promises_on_every_path() {
     use Step::*;
     let mut taken = HashSet::new();
     visit_all(&Move { flaw: None }, |(step, _), _| _ = taken.insert(*step));
-    for step in [LeaderOpensTarget, TargetOpensAlone, LeaderHearsRefusal, LeaderMovesOn] {
+    let openings = [LeaderOpensTarget, TargetOpensAlone, FormerOpensAlone];
+    for step in
+        openings.into_iter().chain([LeaderHearsRefusal, LeaderMovesOn, LeaderMakesPlannedMove])
+    {
         assert!(taken.contains(&step), "{step:?} was not reached");
     }
 }
@@ -30,6 +33,10 @@ fn every_flaw_is_caught() {
         ConfirmsForEver,
         ProlongsUnasked,
         MovesOnUnasked,
+        NamesAServer,
+        AsksThePresentProcess,
+        TakesEarlyWal,
+        MovesToThePresentOwner,
     ] {
         let checker = Move { flaw: Some(flaw) }.checker().spawn_bfs().join();
         let path = checker.discoveries().into_values().next();

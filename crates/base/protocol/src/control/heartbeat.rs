@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     ClusterId, Generation, Incarnation, Receipt, RequestClass, RequestProgress, ServerId,
-    TenantName, TokenRule,
+    SuccessorId, TenantName, TokenRule,
 };
 
 use super::Attach;
@@ -34,6 +34,13 @@ pub const LOAD_PERIOD: Duration = Duration::from_secs(3);
 /// calls that name the session, and ignores the replies to that session's heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Session(pub u64);
+
+impl Session {
+    /// What an owner's last index calls the process that expects its tenant in this session (rule 20).
+    pub fn successor_id(self) -> SuccessorId {
+        SuccessorId(self.0 as u32)
+    }
+}
 
 /// Sent by a server as soon as it starts, since it may take a while to be ready to [`Register`].
 /// The leader then does not hurry to give its tenants away.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
-    ErrorCode, Generation, Incarnation, Lsn, Receipt, TenantName, TenantSettings, TokenRule,
+    ErrorCode, Generation, Incarnation, Lsn, Receipt, SuccessorId, TenantName, TenantSettings,
+    TokenRule,
 };
 
 use super::Session;
@@ -54,7 +55,7 @@ pub const EXPECT_PATH: &str = "/v1/internal/expect";
 pub const FLUSH_PATH: &str = "/v1/internal/flush";
 /// Takes [`HandOver`], and answers [`Outcome::HandedOver`], [`Outcome::Refused`] or [`Outcome::Ended`].
 pub const HAND_OVER_PATH: &str = "/v1/internal/hand-over";
-/// Takes [`Expect`], and answers whether the server still expects that tenant, or is attaching it.
+/// Takes [`Expect`], and answers whether that session still expects the tenant, or is attaching it.
 pub const STILL_EXPECTS_PATH: &str = "/v1/internal/still-expects";
 /// Takes [`Prolong`], and answers a reading of the owner's clock.
 pub const PROLONG_PATH: &str = "/v1/internal/prolong";
@@ -334,7 +335,7 @@ pub struct Warm {
 }
 
 /// Tells a server that a tenant is about to be handed over to it. If it then hears no leader, it
-/// attaches the tenant as soon as the head names it (rule 20).
+/// attaches the tenant as soon as the head names this session (rule 20).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Expect {
     /// The tenant.
@@ -359,6 +360,9 @@ pub struct HandOver {
     pub id: u64,
     /// Where the tenant will be. An owner that cannot commit is given none, and only stops.
     pub successor: Option<Route>,
+    /// What the last index is to name: the session in which that server was told to [`Expect`] the tenant.
+    #[serde(default)]
+    pub successor_id: SuccessorId,
 }
 
 /// Lets an owner that has handed over answer for longer, while its successor has not attached.

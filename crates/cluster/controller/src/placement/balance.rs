@@ -11,12 +11,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use tidewell_protocol::http::{Duty, MoveReason};
-use tidewell_types::{Generation, ServerId, TenantName, ThrottleCause};
+use tidewell_types::{ServerId, TenantName, ThrottleCause};
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::scheduler::{Gap, Scheduler};
-use crate::tenant::Tenant;
+use crate::tenant::{Owner, Tenant};
 use crate::weight::{RESOURCES, Resource, Weight};
 
 const MOVES_FOR_AN_OPERATOR: usize = 64;
@@ -35,7 +35,8 @@ pub(crate) struct Move {
     pub(crate) tenant: TenantName,
     pub(crate) to: ServerId,
     reason: MoveReason,
-    generation: Generation,
+    /// A new leader may give a generation to one server, and then find it on another.
+    from: Owner,
     pin: Option<ServerId>,
 }
 
@@ -281,7 +282,7 @@ impl<'a> Plan<'a> {
             tenant: name.clone(),
             to,
             reason: self.reason,
-            generation: tenant.generation(),
+            from: tenant.newest(),
             pin: tenant.pin,
         });
         self.chosen.insert(name);
@@ -311,14 +312,13 @@ impl Placement {
     /// Makes a move, unless the tenant or the target has changed since it was chosen.
     pub(crate) fn make(
         &mut self,
-        Move { tenant, to, reason, generation, pin }: &Move,
+        Move { tenant, to, reason, from, pin }: &Move,
         preparation: &super::Preparation,
         now: Instant,
     ) -> bool {
-        let is_unchanged = |it: &Tenant| {
-            it.generation() == *generation && it.pin == *pin && it.successor().is_none()
-        };
-        // The target may have turned out to hold that generation, which another attach would end unflushed.
+        let is_unchanged =
+            |it: &Tenant| it.newest() == *from && it.pin == *pin && it.successor().is_none();
+        // Another attach on the tenant's own server would end its attachment unflushed.
         let is_due = self.movable(tenant).is_ok_and(|it| is_unchanged(it) && it.server() != *to)
             && self.roster.takers(now).any(|id| id == *to);
         if is_due {

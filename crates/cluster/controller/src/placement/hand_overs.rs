@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tidewell_protocol::control::Expect;
+use tidewell_protocol::control::{Expect, Session};
 use tidewell_protocol::http::{Health, Migrate, MoveReason, Route};
 use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
@@ -29,6 +29,8 @@ pub(crate) struct Preparation {
 #[derive(Clone, Copy)]
 pub(crate) struct Flushed {
     pub(crate) owner: Owner,
+    /// The session in which the target was told to expect it.
+    pub(crate) expected_in: Session,
     /// If not, its server is being removed, and it can only stop.
     pub(crate) can_commit: bool,
 }
@@ -87,8 +89,7 @@ impl Placement {
             || tenant.is_unattachable()
             || preparation.stored.is_some_and(|stored| stored < owner.generation);
         let has_no_owner = tenant.is_between_owners() && is_newest && !tenant.may_open_alone();
-        let is_serving = matches!(tenant.state(), TenantState::Serving { .. });
-        let has_flushed = is_serving && preparation.flushed.is_some_and(|it| it.owner == owner);
+        let has_flushed = self.current_flush(name, to.server, preparation).is_some();
         let is_safe = tenant.destination() == to.server || has_no_owner || has_flushed;
         if is_safe {
             return Ok(true);
@@ -104,6 +105,19 @@ impl Placement {
         Err(Error::unavailable(format!(
             "server {server} is out of touch, and cannot flush {name}; only force moves it without that"
         )))
+    }
+
+    /// The preparation's flush, unless the owner or the target's session has changed since.
+    fn current_flush(
+        &self,
+        name: &TenantName,
+        to: ServerId,
+        preparation: &Preparation,
+    ) -> Option<Flushed> {
+        let tenant =
+            self.tenant(name).filter(|it| matches!(it.state(), TenantState::Serving { .. }))?;
+        let session = self.roster.session(to)?;
+        preparation.flushed.filter(|it| (it.owner, it.expected_in) == (tenant.newest(), session))
     }
 
     /// Whether a server is silent, and an operator has asked for its removal.
@@ -123,38 +137,32 @@ impl Placement {
     ) -> Option<u64> {
         tracing::info!(tenant = %name, %to, ?reason, "moving");
         self.explain_move(name, reason);
-        let is_serving = |it: &Flushed| {
-            self.settled_route(name).is_some_and(|route| route.generation == it.owner.generation)
-        };
-        let Some(Flushed { can_commit, .. }) = preparation.flushed.filter(is_serving) else {
+        let Some(Flushed { can_commit, expected_in, .. }) =
+            self.current_flush(name, to, preparation)
+        else {
             self.apply(name, Event::Moved { to, is_planned: true }, now);
             return None;
         };
         let successor = self.successor_route(name, to).filter(|_| can_commit);
         let id = self.random.u64(..);
-        self.apply(name, Event::HandOverBegun(HandOver { id, to, successor, since: now }), now);
+        let order = HandOver { id, to, successor, expected_in, since: now };
+        self.apply(name, Event::HandOverBegun(order), now);
         Some(id)
     }
 
     /// The runs of an owner that is handing over and of its successor, and what that has been told to
     /// expect, for as long as the leader waits for that very attach.
+    ///
+    /// If the successor has another session by now, the process that the index names may live on unheard.
     pub(crate) fn parties_to_hand_over(
         &self,
         name: &TenantName,
         owner: Owner,
     ) -> Option<(Run, Run, Expect)> {
         let tenant = self.tenant(name).filter(|it| it.handing_over_since(owner).is_some())?;
-        let (target, generation) = match &tenant.state() {
-            TenantState::HandingOver { order, .. } => {
-                (order.to, order.successor.as_ref()?.generation)
-            }
-            TenantState::Attaching(_) if tenant.may_open_alone() => {
-                (tenant.server(), tenant.generation())
-            }
-            _ => return None,
-        };
-        let expect =
-            Expect { tenant: name.clone(), generation, session: self.roster.session(target)? };
+        let (Owner { server: target, generation }, named) = tenant.awaited_successor()?;
+        let session = self.roster.session(target).filter(|&present| present == named)?;
+        let expect = Expect { tenant: name.clone(), generation, session };
         Some((self.roster.run(owner.server)?, self.roster.run(target)?, expect))
     }
 

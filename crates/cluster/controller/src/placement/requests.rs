@@ -132,7 +132,8 @@ impl Placement {
         Ok(owner.filter(|it| !force && !is_there && self.roster.is_in_touch(it.server, now)))
     }
 
-    /// Wants the tenant on a server, and pins it there. It returns the id of the hand-over, if any.
+    /// Wants the tenant on a server, and pins it there. It returns the id of the hand-over that it has
+    /// begun or joined, if any.
     pub(crate) fn migrate(
         &mut self,
         name: &TenantName,
@@ -145,10 +146,12 @@ impl Placement {
         let is_there = tenant.destination() == request.server && !is_impatient;
         self.roster.check_open(request.server)?;
         let reason = if request.force { MoveReason::Forced } else { MoveReason::Requested };
-        let hand_over =
-            (!is_there).then(|| self.begin_move(name, request.server, reason, preparation, now));
+        let hand_over = match is_there {
+            true => tenant.hand_over_id(),
+            false => self.begin_move(name, request.server, reason, preparation, now),
+        };
         self.set_pin(name, Some(request.server));
-        Ok(hand_over.flatten())
+        Ok(hand_over)
     }
 
     pub(super) fn movable(&self, name: &TenantName) -> Result<&Tenant, Error> {

@@ -240,7 +240,8 @@ impl World {
         let request = Migrate { server: ServerId(server), force: false };
         let mut preparation = self.placement.begin_preparation(&a());
         let owner = self.placement.movable(&a())?.newest();
-        preparation.flushed = Some(Flushed { owner, can_commit: true });
+        let expected_in = self.sessions[&server].0;
+        preparation.flushed = Some(Flushed { owner, expected_in, can_commit: true });
         if !self.placement.admit_move(&a(), &request, &preparation, self.now)? {
             return Ok(None);
         }

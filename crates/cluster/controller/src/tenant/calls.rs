@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewell_protocol::control::{Change, EncodedRoot, Purpose, RestoreSource, Session};
 use tidewell_protocol::http::Route;
-use tidewell_types::{Generation, Receipt};
+use tidewell_types::{Generation, Receipt, SuccessorId};
 use tokio::time::Instant;
 
 use super::{Goal, Job, Resend, Tenant, TenantState};
@@ -35,6 +35,7 @@ pub(crate) enum Action {
         session: Session,
         id: u64,
         successor: Option<Box<Route>>,
+        successor_id: SuccessorId,
     },
     Detach,
     Stop {
@@ -80,7 +81,8 @@ impl Tenant {
             }
             TenantState::HandingOver { order, .. } => {
                 let successor = order.successor.clone().map(Box::new);
-                of_owner(Action::HandOver { session: session?, id: order.id, successor })
+                let (id, successor_id) = (order.id, order.expected_in.successor_id());
+                of_owner(Action::HandOver { session: session?, id, successor, successor_id })
             }
             TenantState::Stopping { .. } => of_owner(Action::Stop { session: session? }),
             TenantState::Committing { change, .. } => {

@@ -276,6 +276,7 @@ impl Tenant {
         let takeover = Takeover {
             predecessor: Some(Predecessor { owner, is_checked: true, handing_over_since }),
             may_open_alone: order.successor.is_some(),
+            expected_in: Some(order.expected_in),
             last_root,
             ..*Takeover::new(Goal::Serve { incarnation, is_checked: true })
         };

@@ -95,7 +95,7 @@ pub async fn detach(State(server): Shared, body: Body) -> Answer<Outcome> {
 pub async fn expect(State(server): Shared, body: Body) -> Answer<()> {
     let order: Expect = receive(&server, body).await?;
     let _locked = server.lock_session(order.session).await?;
-    server.host.expect(order, server.config.id);
+    server.host.expect(order);
     Ok(Json(()))
 }
 

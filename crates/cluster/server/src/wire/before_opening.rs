@@ -3,7 +3,7 @@
 //! Such an attachment may answer nothing (S1) and commit nothing (rule 6), and neither happens here.
 //! It only holds a writer's log in memory, and caches the pages that reads are waiting for, so that
 //! those can be answered as soon as it opens. Every reply to a writer is a retryable refusal without
-//! marks, which promises nothing.
+//! marks, which promises nothing. The target of a planned move holds such an append until it has opened.
 
 use std::time::Duration;
 

@@ -95,7 +95,7 @@ impl Host {
         let attached = attach(store, &slot.name, slot.generation, options).await?;
         self.setbacks.lock().remove(&slot.name);
 
-        let is_named = |server| attached.named_successor() == Some(server);
+        let is_named = |id| attached.named_successor() == Some(id);
         slot.is_successor.store(slot.expected_as.get().copied().is_some_and(is_named), SeqCst);
         let header = attached.header();
         let is_damaged = header.state == IndexState::Damaged;

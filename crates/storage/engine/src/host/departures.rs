@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tidewell_index::Edit;
 use tidewell_protocol::control::{Flush, HandOver, ORDER_LIMIT, Outcome, Prolong};
 use tidewell_protocol::http::Route;
-use tidewell_types::{Error, Generation, Lsn, SERVING_LEASE, TenantName, TokenRule};
+use tidewell_types::{Error, Generation, Lsn, SERVING_LEASE, SuccessorId, TenantName, TokenRule};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -77,7 +77,8 @@ impl Host {
 
     /// Begins to hand a tenant over, unless this order has come before, and resolves with the outcome.
     pub fn hand_over(self: &Arc<Self>, order: HandOver) -> impl Future<Output = Outcome> + use<> {
-        let HandOver { tenant: name, generation, id, successor, .. } = order;
+        let HandOver { tenant: name, generation, id, successor, successor_id, .. } = order;
+        let successor = successor.map(|route| (route, successor_id));
         let outcome = self.slot_of(&name, generation).map(|slot| {
             let begin = || {
                 let outcome = Arc::new(SetOnce::new());
@@ -99,12 +100,12 @@ impl Host {
     async fn depart(
         self: Arc<Self>,
         slot: Arc<Slot>,
-        successor: Option<Route>,
+        successor: Option<(Route, SuccessorId)>,
         outcome: Arc<SetOnce<Outcome>>,
     ) {
         let departed = async {
             let tenant = tenant_of(&slot).await?;
-            let Some(successor) = successor else {
+            let Some((route, successor)) = successor else {
                 let _flushed = tenant.last_flush(ORDER_LIMIT).await?;
                 tracing::warn!(tenant = %slot.name, lost = ?tenant.unsaved_usage(), "leaving usage unsaved");
                 slot.was_stopped.store(true, SeqCst);
@@ -113,9 +114,9 @@ impl Host {
                 _ = outcome.set(Outcome::HandedOver { receipt, root: None });
                 return Ok(());
             };
-            let (_flushed, handed_over) = tenant.last_commit(successor.server, ORDER_LIMIT).await?;
+            let (_flushed, handed_over) = tenant.last_commit(successor, ORDER_LIMIT).await?;
             slot.was_stopped.store(true, SeqCst);
-            self.forward(successor, tenant.token_rule());
+            self.forward(route, tenant.token_rule());
             _ = outcome.set(handed_over);
             // Reads go on while the successor attaches, and the leader usually ends them. If it
             // does not, the head shows when clients should be sent on.

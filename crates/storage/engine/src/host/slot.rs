@@ -19,7 +19,7 @@ use std::time::Duration;
 use futures::future::join;
 use tidewell_index::{Attached, Committer, HeadChecker, Sweeper};
 use tidewell_protocol::control::{Attach, Commit, EncodedRoot, Outcome, Purpose, RestoreSource};
-use tidewell_types::{Error, Generation, IndexState, Receipt, ServerId, TenantName};
+use tidewell_types::{Error, Generation, IndexState, Receipt, SuccessorId, TenantName};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -28,6 +28,7 @@ use super::Host;
 use super::outcome::head_of;
 use crate::state::attachment::Attachment;
 use crate::state::lease::Lease;
+use crate::state::writer::AppendTurn;
 use crate::tenant::Tenant;
 
 /// For this long after an attach, heartbeats ask for the first lease eagerly.
@@ -44,9 +45,9 @@ pub(super) struct Slot {
     pub restores: Option<Box<RestoreSource>>,
     /// The attach takes it.
     pub last_root: parking_lot::Mutex<Option<EncodedRoot>>,
-    /// This server's id, if a hand-over to this attachment was [expected](Host::expect).
-    pub expected_as: OnceLock<ServerId>,
-    /// Whether its attach has then replaced an index that names this server.
+    /// What names this process, if a hand-over to this attachment was [expected](Host::expect).
+    pub expected_as: OnceLock<SuccessorId>,
+    /// Whether its attach has then replaced an index that names this process.
     pub is_successor: AtomicBool,
     /// The outcome of each order to hand over, by its id.
     pub hand_overs: parking_lot::Mutex<BTreeMap<u64, Arc<SetOnce<Outcome>>>>,
@@ -130,9 +131,11 @@ impl Host {
     /// The life of a slot.
     pub(super) async fn occupy(self: Arc<Self>, slot: Arc<Slot>) {
         let committer = slot.ended.run_until_cancelled(Box::pin(self.establish(&slot))).await;
-        let is_established = committer.flatten().map(|it| self.install(&slot, *it)).is_some();
+        let installed = committer.flatten().map(|it| self.install(&slot, *it));
         _ = slot.tenant.set(None);
-        if is_established && (slot.tenant().is_none() || self.gets_first_lease(&slot).await) {
+        if let Some(turn) = installed
+            && (slot.tenant().is_none() || self.gets_first_lease(&slot, turn).await)
+        {
             slot.ended.cancelled().await;
         }
         self.end(&slot);
@@ -172,7 +175,7 @@ impl Host {
         let order = tokio::select! {
             biased;
             order = timeout(UNUSED_LIFE, slot.change.wait()) => order.ok()?,
-            true = self.gets_first_lease(slot), if may_open => {
+            true = self.gets_first_lease(slot, None), if may_open => {
                 return self.load(slot, attached).await.ok();
             }
         };
@@ -187,12 +190,13 @@ impl Host {
         committer
     }
 
-    /// Starts the tenant, or keeps what the purge of a tombstone needs.
-    fn install(&self, slot: &Slot, committer: Committer) {
+    /// Starts the tenant, or keeps what the purge of a tombstone needs. A successor must take no WAL
+    /// before it has opened, so this returns the turn of its appends.
+    fn install(&self, slot: &Slot, committer: Committer) -> Option<AppendTurn> {
         if committer.index().header().state != IndexState::Live {
             _ = slot.tombstone.set((committer.sweeper(), committer.head_checker()));
             self.context.cache.reconcile(&slot.name, std::iter::empty());
-            return;
+            return None;
         }
         self.context.settle_index(&slot.name);
         let follows_other_tenant = slot.change_outcome.initialized()
@@ -203,6 +207,11 @@ impl Host {
             slot.lease.clone(),
             slot.ended.clone(),
         );
+        let take_turn = || attachment.writer.appending.clone().try_lock_owned();
+        let turn = slot
+            .is_successor
+            .load(SeqCst)
+            .then(|| take_turn().expect("nobody has the attachment yet"));
         let tenant = Tenant::start(attachment);
         self.adopt_standby_copies(&tenant);
         if follows_other_tenant {
@@ -212,6 +221,7 @@ impl Host {
             }));
         }
         _ = slot.tenant.set(Some(tenant));
+        turn
     }
 
     /// Has heartbeats sent eagerly, for as long as the result is kept.
@@ -227,11 +237,11 @@ impl Host {
     }
 
     /// Waits for the attachment to open, and returns whether it has.
-    async fn gets_first_lease(&self, slot: &Slot) -> bool {
+    async fn gets_first_lease(&self, slot: &Slot, successors_turn: Option<AppendTurn>) -> bool {
         let wait = async {
             let counted = self.hurry_heartbeats();
-            if slot.is_successor.load(SeqCst) {
-                let (opened, alone) = (slot.lease.opened(), self.open_as_successor(slot));
+            if let Some(turn) = successors_turn {
+                let (opened, alone) = (slot.lease.opened(), self.open_as_successor(slot, turn));
                 return tokio::select! { biased; () = opened => {}, () = alone => {} };
             }
             _ = timeout(EAGER_TIME, slot.lease.opened()).await;

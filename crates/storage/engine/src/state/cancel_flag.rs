@@ -55,6 +55,11 @@ impl CancelFlag {
         self.flag.is_cancelled.load(Ordering::Acquire)
     }
 
+    /// Makes the flag agree with its token. That counts as cancelled a moment before it wakes anybody.
+    pub fn catch_up_with(&self, token: &CancellationToken) {
+        self.flag.is_cancelled.fetch_or(token.is_cancelled(), Ordering::SeqCst);
+    }
+
     pub fn refuse_reads(&self) -> ReadRefusal {
         self.flag.refusals.fetch_add(1, Ordering::SeqCst);
         ReadRefusal(self.flag.clone())
@@ -76,5 +81,16 @@ mod tests {
         assert!(!cancel_flag.has_come());
         parent.cancel();
         assert!(cancel_flag.has_come() && CancelFlag::of(&parent).has_come());
+    }
+
+    #[test]
+    fn it_catches_up_with_a_token_whose_wakers_have_yet_to_run() {
+        let (cancel_flag, token) =
+            (CancelFlag::of(&CancellationToken::new()), CancellationToken::new());
+        cancel_flag.catch_up_with(&token);
+        assert!(!cancel_flag.has_come());
+        token.cancel();
+        cancel_flag.catch_up_with(&token);
+        assert!(cancel_flag.has_come());
     }
 }

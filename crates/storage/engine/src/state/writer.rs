@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidewell_index::{Committer, Edit, HeadChecker, Names, Sweeper};
 use tidewell_protocol::control::Outcome;
 use tidewell_resources::{Meter, prefetch_memory};
-use tidewell_types::ServerId;
+use tidewell_types::SuccessorId;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -40,7 +40,7 @@ pub struct Writer {
     /// Changes of strata that the next commit takes along.
     pub deferred_edit: Mutex<Option<Box<Edit>>>,
     /// The server to name in the commit that saves the last of the log. That commit takes it.
-    pub successor: Mutex<Option<ServerId>>,
+    pub successor: Mutex<Option<SuccessorId>>,
     /// The answer to the leader, once that commit is confirmed.
     pub handed_over: SetOnce<Box<Outcome>>,
     pub write_lock: WriteLock,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewell_cache::Provisional;
 use tidewell_index::{CommitError, Committer, Edit, Index};
 use tidewell_protocol::control::{EncodedRoot, Outcome};
-use tidewell_types::{Error, Lsn, Retention, ServerId};
+use tidewell_types::{Error, Lsn, Retention, SuccessorId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::attachment::Attachment;
@@ -127,9 +127,9 @@ impl Attachment {
     }
 
     /// The successor that `edit` is to name, if one is waiting and the edit leaves no log unsaved.
-    fn take_successor(&self, committer: &Committer, edit: &Edit) -> Option<ServerId> {
+    fn take_successor(&self, committer: &Committer, edit: &Edit) -> Option<SuccessorId> {
         let saved = edit.marks.last().copied().unwrap_or(committer.index().durable());
-        let is_all = |_: &mut ServerId| saved.lsn >= self.writer.log.lock().ingested.lsn;
+        let is_all = |_: &mut SuccessorId| saved.lsn >= self.writer.log.lock().ingested.lsn;
         self.writer.successor.lock().take_if(is_all).inspect(|_| self.writer.lease.begin_last())
     }
 

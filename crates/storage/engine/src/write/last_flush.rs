@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewell_index::Edit;
 use tidewell_protocol::control::Outcome;
-use tidewell_types::{Error, Lsn, ServerId};
+use tidewell_types::{Error, Lsn, SuccessorId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::state::cancel_flag::ReadRefusal;
@@ -24,7 +24,15 @@ const RETRY_TIME: Duration = Duration::from_secs(10);
 
 /// Proves that all acknowledged log is durable. Appends wait for as long as this is kept.
 pub struct LastFlush {
+    tenant: Tenant,
     _turn: AppendTurn,
+}
+
+impl Drop for LastFlush {
+    /// Appends look only at the flag, which the thread that has ended the attachment may have yet to set.
+    fn drop(&mut self) {
+        self.tenant.0.cancel_flag.catch_up_with(&self.tenant.0.ended);
+    }
 }
 
 impl Tenant {
@@ -32,8 +40,8 @@ impl Tenant {
     pub(crate) async fn last_flush(&self, limit: Duration) -> Result<LastFlush, Error> {
         let save = async {
             let turn = self.0.writer.appending.clone().lock_owned().await;
-            self.flush(None, limit).await?;
-            Ok(LastFlush { _turn: turn })
+            let proof = LastFlush { tenant: self.clone(), _turn: turn };
+            self.flush(None, limit).await.map(|_| proof)
         };
         timeout(limit, save)
             .await
@@ -47,12 +55,12 @@ impl Tenant {
     /// Once that commit has been sent it may land at any time, so the `limit` no longer counts.
     pub(crate) async fn last_commit(
         &self,
-        successor: ServerId,
+        successor: SuccessorId,
         limit: Duration,
     ) -> Result<(LastFlush, Outcome), Error> {
         let (writer, deadline) = (&self.0.writer, Instant::now() + limit);
         let turn = timeout_at(deadline, writer.appending.clone().lock_owned()).await;
-        let turn = turn.map_err(|_| late())?;
+        let proof = LastFlush { tenant: self.clone(), _turn: turn.map_err(|_| late())? };
         *writer.successor.lock() = Some(successor);
         let save = async {
             self.flush(None, limit).await?;
@@ -67,7 +75,7 @@ impl Tenant {
             confirmed.await;
         }}
         let outcome = writer.handed_over.get().ok_or_else(|| self.0.moved())?;
-        Ok((LastFlush { _turn: turn }, Outcome::clone(outcome)))
+        Ok((proof, Outcome::clone(outcome)))
     }
 
     /// For a flush that ran out of time. It keeps writers from refilling the backlog while the store

@@ -21,6 +21,11 @@ use crate::server::{MINUTE, SECOND, Server, Setup, simulate};
 
 const TARGET: ServerId = ServerId(1);
 
+/// The session that a leader has given to the present process of a server.
+fn session_of(server: ServerId) -> Session {
+    Session(100 + u64::from(server.0))
+}
+
 impl Server {
     pub async fn flush_for_move(&self, is_being_removed: bool) -> Result<bool, Error> {
         let order = Flush { tenant: name("a"), generation: Generation(1), is_being_removed };
@@ -43,11 +48,12 @@ impl Server {
             url: String::new(),
         });
         let (tenant, generation, session) = (name("a"), Generation(1), Session(1));
-        self.host.hand_over(HandOver { tenant, generation, session, id, successor })
+        let successor_id = to.map(|it| session_of(it).successor_id()).unwrap_or_default();
+        self.host.hand_over(HandOver { tenant, generation, session, id, successor, successor_id })
     }
 
     fn expect(&self) {
-        self.host.expect(expected(), TARGET);
+        self.host.expect(expected());
     }
 
     async fn find(&self) -> Result<Tenant, Error> {
@@ -56,7 +62,7 @@ impl Server {
 }
 
 fn expected() -> Expect {
-    Expect { tenant: name("a"), generation: Generation(2), session: Session(1) }
+    Expect { tenant: name("a"), generation: Generation(2), session: session_of(TARGET) }
 }
 
 /// The order that a leader gives the successor after this answer.
@@ -79,7 +85,8 @@ fn a_move_takes_one_put_from_each_server_and_reads_only_the_last_layer_meanwhile
             server.list("a", Some(1));
             drop((server.bucket.take_log(), target.bucket.take_log()));
             let order = successors_order(server.hand_over(1, Some(TARGET)).await);
-            assert_eq!(server.bucket.head_of(&name("a")).successor, Some(TARGET));
+            let named = server.bucket.head_of(&name("a")).successor;
+            assert_eq!(named, Some(session_of(TARGET).successor_id()));
             let attached = target.host.attach(order).await;
             assert!(matches!(attached, Ok(Outcome::Attached { .. })), "{attached:?}");
             let requests = [server.bucket.take_log(), target.bucket.take_log()].concat();
@@ -330,4 +337,55 @@ fn a_late_order_with_the_last_root_fences_no_later_owner() {
         owner.touch(0..4).await;
         owner.flush().await;
     });
+}
+
+#[test]
+fn a_process_that_has_been_replaced_does_not_take_the_move_of_its_replacement() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (former, target) = (server.neighbour(), server.neighbour());
+        Checked::create(&server, "a").await;
+        let given_up = Expect { session: Session(7), ..expected() };
+        former.host.expect(given_up.clone());
+        target.expect();
+        let attach = target.bucket.hold(Logged::is_index_put);
+        server.hand_over(1, Some(TARGET)).await;
+        attach.caught(1).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(refusal(former.find().await), ErrorCode::Moved);
+        assert!(target.host.still_expects(&expected()) && !target.host.still_expects(&given_up));
+    });
+}
+
+#[test]
+fn a_late_announcement_of_an_earlier_move_does_not_end_the_expectation_of_a_later_one() {
+    simulate(async {
+        let target = Server::new(Setup::manual());
+        target.expect();
+        target.host.expect(Expect { generation: Generation(1), ..expected() });
+        assert!(target.host.still_expects(&expected()));
+    });
+}
+
+#[test]
+fn a_successor_takes_no_wal_before_it_has_opened_so_that_it_shows_none_unsaved_without_a_leader() {
+    for is_listed in [false, true] {
+        simulate(async move {
+            let server = Server::new(Setup::manual());
+            let target = server.neighbour();
+            let mut owner = Checked::create(&server, "a").await;
+            target.expect();
+            let answer = server.hand_over(1, Some(TARGET)).await;
+            target.host.attach(successors_order(answer)).await.unwrap();
+            owner.tenant = target.find().await.unwrap();
+            let entries = owner.images(0..4);
+            let leader = async {
+                sleep(SERVING_LEASE / 2).await;
+                target.list("a", is_listed.then_some(2));
+            };
+            tokio::join!(owner.try_append(entries, MINUTE), leader).0.unwrap();
+            assert!(owner.tenant.has_opened());
+            assert_eq!(owner.tenant.progress().durable == owner.end(), !is_listed);
+        });
+    }
 }

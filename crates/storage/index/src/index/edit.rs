@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{
-    IndexState, Lsn, Malformed, Mark, ServerId, TenantSettings, TimeRun, UsageCounts,
+    IndexState, Lsn, Malformed, Mark, SuccessorId, TenantSettings, TimeRun, UsageCounts,
 };
 
 use super::format::{decode_chunk, encode_chunk};
@@ -77,7 +77,7 @@ pub(crate) struct Change<'a> {
     /// Borrowers that a sweep has found to borrow nothing any more.
     pub(crate) returned: &'a [Borrower],
     pub(crate) horizon_entry: Option<TimeRun>,
-    pub(crate) successor: Option<ServerId>,
+    pub(crate) successor: Option<SuccessorId>,
     /// When it is proposed.
     pub(crate) now: Moment,
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_types::{
     Cursor, Digest, Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Nonce, Retention,
-    ServerId, TenantId, TenantLimits, TenantSettings, UsageCounts, put_varint,
+    SuccessorId, TenantId, TenantLimits, TenantSettings, UsageCounts, put_varint,
 };
 
 use super::fields::{
@@ -209,7 +209,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         put_varint(out, gaps.iter().count() as u64);
         gaps.iter().for_each(|gap| put_numbers(out, gap));
     }
-    out.extend(header.successor.iter().flat_map(|server| server.0.to_le_bytes()));
+    out.extend(header.successor.iter().flat_map(|id| id.0.to_le_bytes()));
     if named_unix_ms != 0 {
         put_varint(out, named_unix_ms);
     }
@@ -288,7 +288,7 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         }
     }
     header.successor =
-        (flags & HAS_SUCCESSOR != 0).then(|| fields.u32().map(ServerId)).transpose()?;
+        (flags & HAS_SUCCESSOR != 0).then(|| fields.u32().map(SuccessorId)).transpose()?;
     if flags & HAS_NAMED != 0 {
         header.succession.named_unix_ms = fields.varint()?;
     }

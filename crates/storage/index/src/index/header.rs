@@ -9,7 +9,7 @@ use serde::{Serialize, Serializer};
 use tidewell_layer::Namespace;
 pub use tidewell_types::MOST_RETIRED;
 use tidewell_types::{
-    Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, ServerId, TenantName,
+    Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, SuccessorId, TenantName,
     TenantSettings, UsageCounts,
 };
 
@@ -47,8 +47,8 @@ pub struct Header {
     pub state: IndexState,
     /// Whether it is certain that no owner can still answer for the name (rule S7).
     pub is_released: bool,
-    /// The server to which the owner has handed the tenant over with this index, its last (rule 20).
-    pub successor: Option<ServerId>,
+    /// The process to which the owner has handed the tenant over with this index, its last (rule 20).
+    pub successor: Option<SuccessorId>,
     /// Rises with every change of settings, creation, deletion, restore and undelete (rule 16).
     pub version: u64,
     /// Receipts of lower generations are void, because an operator gave them up (rule 15).

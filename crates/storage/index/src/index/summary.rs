@@ -82,9 +82,9 @@ pub struct RootSummary {
     pub state: IndexState,
     /// Whether it is certain that no owner can still answer.
     pub released: bool,
-    /// The server to which the owner has handed the tenant over with this index.
+    /// The process to which the owner has handed the tenant over with this index.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub successor: Option<tidewell_types::ServerId>,
+    pub successor: Option<tidewell_types::SuccessorId>,
     /// The generation that created the namespace.
     pub created: Generation,
     /// Which history of the name this is, or `None` for a tombstone.

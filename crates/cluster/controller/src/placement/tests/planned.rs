@@ -230,3 +230,39 @@ fn the_route_to_an_owner_that_hands_over_is_confirmed_only_until_its_successor_c
         assert_eq!((world.lease(), world.is_confirmed()), (Some((1, 2)), true));
     }
 }
+
+#[test]
+fn a_last_lease_is_prolonged_only_on_the_word_of_the_session_that_the_index_names() {
+    for has_answered in [false, true] {
+        let mut world = World::with_a(2);
+        let (owner, named) = (world.placement.tenants[&a()].newest(), world.sessions[&1].0);
+        world.hand_over(1).unwrap();
+        let call = if has_answered { world.obey(&a()) } else { world.next_call(&a()).unwrap() };
+        let Action::HandOver { successor_id, .. } = call.action else { panic!("{call:?}") };
+        assert_eq!(successor_id, named.successor_id());
+        let asked =
+            |world: &World| Some(world.placement.parties_to_hand_over(&a(), owner)?.2.session);
+        assert_eq!(asked(&world), Some(named));
+        world.register(1, 7).unwrap();
+        assert_eq!(asked(&world), None);
+    }
+}
+
+#[test]
+fn a_move_is_prepared_again_if_another_process_has_replaced_the_one_that_expects_it() {
+    let mut world = World::with_a(2);
+    let (owner, expected_in) = (world.placement.tenants[&a()].newest(), world.sessions[&1].0);
+    let mut preparation = world.placement.begin_preparation(&a());
+    preparation.flushed = Some(Flushed { owner, expected_in, can_commit: true });
+    let to = Migrate { server: ServerId(1), force: false };
+    assert_eq!(world.placement.admit_move(&a(), &to, &preparation, world.now), Ok(true));
+    world.register(1, 7).unwrap();
+    assert_eq!(world.placement.admit_move(&a(), &to, &preparation, world.now), Ok(false));
+}
+
+#[test]
+fn a_repeated_migration_learns_the_outcome_of_the_hand_over_that_it_joins() {
+    let mut world = World::with_a(2);
+    let id = world.hand_over(1).unwrap().unwrap();
+    assert_eq!(world.hand_over(1), Ok(Some(id)));
+}
