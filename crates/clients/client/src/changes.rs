@@ -257,8 +257,10 @@ impl Client {
     ) -> Result<T, Error> {
         let Context { router, backoff, work_deadline, .. } = &self.context;
         let mut deadline = Instant::now() + *work_deadline;
+        // A restore that is under way may have read an earlier run of the backup.
+        let purpose = if verb == Verb::Restore { "&for_restore=true" } else { "" };
         let NameVersion { precondition: mut named, cluster, ticket, .. } =
-            self.version_of(name, verb, "", deadline).await?;
+            self.version_of(name, verb, purpose, deadline).await?;
         let cluster = &format!("&cluster={cluster}");
         let ticket = &ticket.map_or_else(String::new, |ticket| format!("&ticket={ticket}"));
         let present =
@@ -306,11 +308,11 @@ impl Client {
         &self,
         name: &TenantName,
         verb: Verb,
-        cluster_query: &str,
+        options: &str,
         deadline: Instant,
     ) -> Result<NameVersion, Error> {
         let Context { router, backoff, .. } = &self.context;
-        let query = format!("?for_creation={}{cluster_query}", verb.is_creation());
+        let query = format!("?for_creation={}{options}", verb.is_creation());
         let call = Call::new(Method::GET, format!("/v1/tenants/{name}/version{query}"));
         backoff.retry(&router.controllers.name, deadline, || router.controllers.ask(&call)).await
     }

@@ -17,6 +17,14 @@ use crate::lifecycle::{Created, Lifecycle};
 use crate::servers::RETRY_PAUSE;
 use crate::tenant::{Event, JobId, Request};
 
+/// The tenant from which a job borrows.
+struct Lender {
+    parent: TenantName,
+    incarnation: Incarnation,
+    /// Whether the loan must have all the WAL that the parent had acknowledged when the job began.
+    must_flush: bool,
+}
+
 impl Lifecycle {
     /// Answers once the branch's index is in the store and its owner serves it. A repeat succeeds if
     /// the tenant was branched at the same point. A request without a point also accepts an older
@@ -87,7 +95,7 @@ impl Lifecycle {
     }
 
     /// The request that resets a tenant to `parent`, or else to its own. The parent is flushed here, so
-    /// that its loan has all the log that it has acknowledged by now.
+    /// that little is left to flush while the tenant is stopped.
     pub(crate) async fn reset_request(
         &self,
         name: &TenantName,
@@ -120,7 +128,10 @@ impl Lifecycle {
         request: &Request,
     ) {
         let Some((parent, incarnation)) = request.lender() else { return };
-        let (lifecycle, name, source) = (self.clone(), name.clone(), (parent.clone(), incarnation));
+        // A branch has its position. A reset is shared by all who have read the version before it began.
+        let must_flush = matches!(request, Request::Reset { .. });
+        let source = Lender { parent: parent.clone(), incarnation, must_flush };
+        let (lifecycle, name) = (self.clone(), name.clone());
         tokio::spawn(async move {
             let arrange = async {
                 while !matches!(lifecycle.arrange_loan(&name, job, &source).await, Ok(false)) {
@@ -136,7 +147,7 @@ impl Lifecycle {
         &self,
         name: &TenantName,
         job: JobId,
-        source: &(TenantName, Incarnation),
+        source: &Lender,
     ) -> Result<bool, Error> {
         let deadline = || Instant::now() + self.timing.operation;
         let waiting = self.ledger.wait_for(name, deadline(), |placement| {
@@ -154,12 +165,15 @@ impl Lifecycle {
 
     async fn borrow(
         &self,
-        source: &(TenantName, Incarnation),
+        Lender { parent, incarnation, must_flush }: &Lender,
         child: &TenantName,
         child_generation: Generation,
         deadline: Instant,
     ) -> Result<Receipt, Error> {
-        let (tenant, incarnation) = source.clone();
+        let (tenant, incarnation) = (parent.clone(), *incarnation);
+        if *must_flush {
+            self.locate(parent, Some(incarnation), Point::Newest, deadline).await?;
+        }
         let order = &Lend { tenant, incarnation, child: child.clone(), child_generation };
         let ask = |route| async move { self.servers.ask_owner(&route, LEND_PATH, order).await };
         self.ask_until_settled(&order.tenant, Some(incarnation), deadline, ask).await

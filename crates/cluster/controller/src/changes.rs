@@ -70,6 +70,22 @@ impl Lifecycle {
         timeout(self.timing.operation / 2, checking).await.unwrap_or(Ok(()))
     }
 
+    /// Waits for the end of the name's present job, if `must_end` holds for that. One that is blocked has
+    /// read nothing yet, and the next request calls it off.
+    pub(crate) async fn outwait_job(
+        &self,
+        name: &TenantName,
+        must_end: impl Fn(&Request) -> bool,
+    ) -> Result<(), Error> {
+        let (deadline, mut first) = (Instant::now() + self.timing.operation, None);
+        let ended = self.ledger.wait_for(name, deadline, |placement| {
+            let job = placement.tenant(name).filter(|it| it.obstacle().is_none()).and_then(Tenant::job);
+            let job = job.filter(|it| must_end(&it.request)).map(|it| it.id);
+            Ok(job.is_none_or(|id| id != *first.get_or_insert(id)).then_some(()))
+        });
+        ended.await
+    }
+
     /// What a change must name now. A creation that is under way comes first, unless it is blocked.
     pub(crate) async fn expectation(&self, name: &TenantName) -> Result<Expected, Error> {
         let deadline = Instant::now() + self.timing.operation;
@@ -140,9 +156,20 @@ impl Lifecycle {
             return Ok(Some(Decision::MustName(present)));
         }
         source?;
+        check_lender(placement, request)?;
         let job = placement.begin_job(name, request.clone(), present, Instant::now())?;
         self.arrange_loans(name, job, request);
         Ok(Some(Decision::WaitFor(job)))
+    }
+}
+
+/// A reset stops its tenant until the parent has lent. If the parent had stopped too, each might wait for
+/// the other.
+fn check_lender(placement: &Placement, request: &Request) -> Result<(), Error> {
+    let is_changing = |name| placement.tenant(name).and_then(Tenant::job).is_some();
+    match request.lender() {
+        Some((parent, _)) if is_changing(parent) => Err(placement.explain_delay(parent)),
+        _ => Ok(()),
     }
 }
 
@@ -157,7 +184,8 @@ fn earlier_job(
     let tenant = placement.tenant(name)?;
     let running = tenant.job().filter(|job| job.request == *request);
     let Some(named) = named else {
-        return running.map(|job| Decision::MustName(job.expected.clone()));
+        let shared = running.filter(|_| !request.depends_on_its_time());
+        return shared.map(|job| Decision::MustName(job.expected.clone()));
     };
     // Keys that are put back can bring an old version or ETag back, and make the name corrupt.
     let succeeded = tenant.finished_job().filter(|it| it.result.is_ok() && is_known_sound);

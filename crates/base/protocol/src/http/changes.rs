@@ -76,6 +76,9 @@ pub struct NameVersionQuery {
     /// Asks on behalf of a creation or a branch. That cannot act on a name whose tenant is being
     /// served, so such a name gives version 0 without a read of the store.
     pub for_creation: Option<bool>,
+    /// Asks on behalf of a new restore. The answer then waits for the end of a restore from a backup,
+    /// since a request that named its version would count as its repeat.
+    pub for_restore: Option<bool>,
 }
 
 /// The query of `DELETE /v1/tenants/T`.
@@ -133,7 +136,8 @@ pub struct NameVersion {
     /// What a change must name.
     #[serde(flatten)]
     pub precondition: Precondition,
-    /// Whether a deletion, undelete or restore that has named this is under way.
+    /// Whether a deletion, undelete or restore that has named this is under way. An equal request that
+    /// names it too is then a repeat of that one.
     pub is_changing: bool,
     /// Whose version it is. A change names this too, since another cluster may have the same version.
     pub cluster: ClusterId,

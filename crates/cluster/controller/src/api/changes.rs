@@ -88,7 +88,7 @@ pub(super) async fn migrate(
 }
 
 pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer<NameVersion> {
-    let Query(NameVersionQuery { for_creation }) =
+    let Query(NameVersionQuery { for_creation, for_restore }) =
         Query::try_from_uri(&uri).map_err(Error::invalid)?;
     let cluster = api.cluster;
     let creation = Ticketed::Creation(&name);
@@ -104,6 +104,10 @@ pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer
             ticket,
         }));
     }
+    // A new request that named such a job's version would pass for its repeat. But the sender of a restore
+    // from a backup asks here whether the copying goes on.
+    let may_wait = |it: &Request| for_restore == Some(true) || !it.copies_a_backup();
+    api.lifecycle.outwait_job(&name, |it| it.depends_on_its_time() && may_wait(it)).await?;
     // During a job it is what the job has named, so that a user who has lost that can still wait.
     let running = api.lifecycle.ledger.with(|it| it.tenant(&name)?.job().cloned());
     let running = running.await?.filter(|job| !job.is_creation()).map(|job| job.expected);

@@ -16,7 +16,7 @@ use super::history::failover_reason;
 use super::placed::Placed;
 use super::{NAMES_AT_ONCE, Placement};
 use crate::scheduler::Scheduler;
-use crate::tenant::Event;
+use crate::tenant::{Event, Tenant};
 use crate::weight::Weight;
 
 /// Idle tenants follow in steps of this many, four times a second, so that their attaches do not
@@ -47,11 +47,12 @@ impl Placement {
             self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
                 || !self.roster.is_in_crash_loop(self.tenants[name].server(), now)
         });
-        // A removal's planned moves leave a change to finish, which it never does on a lost server.
+        // A removal's planned moves leave a change or a hand-over to finish, which none does on a lost server.
+        let is_stuck = |it: &Tenant| !it.is_movable() || it.successor().is_some();
         for id in self.roster.leaving() {
             if self.is_written_off(id, now) && !failed.contains_key(&id) {
                 stranded
-                    .extend(self.owned_by(id).filter(|&(it, _)| !self.tenants[it].is_movable()));
+                    .extend(self.owned_by(id).filter(|&(it, _)| is_stuck(&self.tenants[it])));
             }
         }
         let mut scheduler = Scheduler::among(&self.roster, self.roster.rescuers(now));

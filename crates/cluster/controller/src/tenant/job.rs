@@ -103,6 +103,17 @@ impl Request {
         matches!(self, Request::Delete { force: true, .. } | Request::Restore { force: true, .. })
     }
 
+    /// Whether the outcome depends on when it is asked for: on the parent's WAL, on the last restore, or
+    /// on the backup's last run. An equal request that begins during its job is then no repeat of it.
+    pub(crate) fn depends_on_its_time(&self) -> bool {
+        matches!(self, Request::Reset { .. } | Request::Restore { source: RestoreSource::Undo, .. })
+            || self.copies_a_backup()
+    }
+
+    pub(crate) fn copies_a_backup(&self) -> bool {
+        matches!(self, Request::Restore { source: RestoreSource::Backup(_), .. })
+    }
+
     /// The tenant that must lend its layers (rule B2).
     pub(crate) fn lender(&self) -> Option<(&TenantName, Incarnation)> {
         match self {

@@ -575,3 +575,24 @@ fn a_tenant_that_crashes_each_of_its_servers_does_not_go_round_the_cluster_for_e
     world.pass(10, &seems);
     assert_ne!(world.placement.tenants[&culprit].server(), owners[2]);
 }
+
+#[test]
+fn lost_servers_are_removed_although_each_was_handing_a_tenant_over() {
+    let (mut world, lost) = (World::with_tenants(&[1; 3], false), [1, 2].map(ServerId));
+    let tenants = ["1-0", "2-0"].map(name);
+    for tenant in &tenants {
+        let mut preparation = world.placement.begin_preparation(tenant);
+        let (owner, expected_in) = (world.placement.tenants[tenant].newest(), world.sessions[&0].0);
+        preparation.flushed = Some(Flushed { owner, expected_in, can_commit: true });
+        let to = Migrate { server: ServerId(0), force: false };
+        assert!(world.placement.migrate(tenant, &to, &preparation, world.now).unwrap().is_some());
+    }
+    world.pass(20, &[Well, Frozen, Frozen]);
+    assert_eq!(world.counts(), [1; 3]);
+    lost.into_iter().for_each(|id| world.placement.dismiss(id).unwrap());
+    world.moves_in(1, &[Well, Frozen, Frozen]);
+    assert_eq!(world.counts(), [3, 0, 0]);
+    tenants.iter().for_each(|tenant| _ = world.attach(tenant));
+    let removed = lost.map(|id| world.placement.remove_if_drained(id, world.now));
+    assert_eq!(removed, [Ok(true), Ok(true)]);
+}
