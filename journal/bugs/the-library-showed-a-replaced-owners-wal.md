@@ -89,7 +89,10 @@ Before it lists the claims, the first controller may attach a tenant again, and 
 say `lone` too, while the bucket has a claim and until they have looked. A claim is never removed, so a cluster that once had a lone controller
 pays for ever. The test shows that they say it, and does not stage the return of the tenant.
 
-### What remains
+### The command line
 
-The commands that print a tenant's state skip the checks, so their ingested LSN and digest can be a replaced owner's. Hiding those would also hide
-the backlog from an operator in every outage of the store. Assumption G makes no such exception, so this is a known issue.
+The commands that print a tenant's state skipped the checks, so their ingested LSN and digest could be a replaced owner's. To fail as the library does would have hidden
+the backlog from an operator in every outage of the store, and to print the durable LSN instead would have said that all was saved.
+
+They now make the check afterwards, if the state has undurable WAL. If it does not pass within 5 s, those two fields are unknown, and the rest is printed. That costs
+a second request for the state, and under a lone controller a LIST. The tests in `cluster/lone_controllers.rs` run `tenant show` too.

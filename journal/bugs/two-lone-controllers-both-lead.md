@@ -46,3 +46,9 @@ A lone controller costs 17,280 LISTs a day. Until its next check, a replaced own
 that never hears the replaced controller's refusal keeps a lease that this controller had renewed, until the
 owner next commits or checks its head. So assumption G still asks the operator to stop the first controller.
 The client library [hides the WAL](the-library-showed-a-replaced-owners-wal.md#a-replaced-lone-controller) that such an owner takes.
+
+## The second fix
+
+An independent record of clients, by a model, showed how much of that rest could be avoided. The successor now [stops the first controller before it takes a tenant over](../stopping-a-replaced-lone-controller.md),
+and that page has the costs. The tests are `a_successor_stops_a_lone_controller_that_is_cut_off_from_the_bucket`, `no_owner_is_revoked_before_a_silent_predecessor` and
+`a_lone_controller_that_was_paused_renews_no_lease`. The older tests now keep the two controllers apart, so that they still reach the defences that they were written for.

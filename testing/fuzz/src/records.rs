@@ -73,7 +73,7 @@ async fn read_and_rewrite_revocation(content: &[u8]) -> bool {
 async fn revocation_seed() -> Vec<u8> {
     let bucket = TestBucket::new(1);
     let names = [(tenant(), Generation(3)), ("shop".parse().unwrap(), Generation(u64::MAX))];
-    let revocation = Revocation { id: ID, names: names.into_iter().collect() };
+    let revocation = Revocation::new(ID, names.into_iter().collect());
     write_revocation(&bucket.store(), &revocation).await.unwrap();
     let body = bucket.object(&keys::revocation(ID)).unwrap();
     body[..body.len() - size_of::<u32>()].to_vec()

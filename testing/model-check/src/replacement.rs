@@ -1,7 +1,7 @@
 //! Whether any rule can stop a lone controller that is replaced while it runs.
 //!
-//! Each *side* is a controller with its servers, and the two sides share only the bucket. The model
-//! fixes no rule. It lets a side write all that it knows, and read all that the other has written, in
+//! Each *side* is a controller with its servers, and the two sides share only the bucket, since
+//! neither can call the other. The model fixes no rule. It lets a side write all that it knows, and read all that the other has written, in
 //! every step in which it reaches the bucket.
 
 use stateright::Model;

@@ -79,11 +79,19 @@ pub struct Revocation {
     pub id: RevocationId,
     /// For each name, the highest generation that is revoked.
     pub names: BTreeMap<TenantName, Generation>,
+    /// If it is a controller's claim, which revokes nothing: the base URL of that controller.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claimant_url: Option<String>,
 }
 
 impl Revocation {
     /// The most names in one revocation.
     pub const MOST_NAMES: usize = 4000;
+
+    /// One that is no claim.
+    pub fn new(id: RevocationId, names: BTreeMap<TenantName, Generation>) -> Revocation {
+        Revocation { id, names, claimant_url: None }
+    }
 
     /// Whether it revokes this attachment.
     pub fn covers(&self, tenant: &TenantName, generation: Generation) -> bool {

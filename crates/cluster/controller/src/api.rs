@@ -106,7 +106,12 @@ async fn register(api: Shared, body: Body) -> Answer<Admission> {
 /// A slow save must not let leases lapse, and a renewal names only generations that are saved.
 async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {
     let heartbeat = parse(body).await?;
-    Ok(Json(api.lifecycle.ledger.without_waiting(|it| it.heartbeat(&heartbeat, Instant::now()))?))
+    let (ledger, mut limit) = (&api.lifecycle.ledger, api.renews_until.clone());
+    let reply = ledger.without_waiting(|it| it.heartbeat(&heartbeat, Instant::now()))?;
+    // A lone controller that has been paused may have been replaced meanwhile.
+    let may_renew = limit.wait_for(|until| until.is_none_or(|until| Instant::now() < until));
+    ledger.until_closed(may_renew).await?.map_err(Error::unavailable)?;
+    Ok(Json(reply))
 }
 
 async fn cluster(api: Shared) -> Answer<ClusterInfo> {

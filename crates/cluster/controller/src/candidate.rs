@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Api, Registrations, router};
+use crate::claim_keeper::ClaimKeeper;
 use crate::claimant::Claimant;
 use crate::config::Policy;
 use crate::front::{REPLACED, Role};
@@ -41,7 +42,7 @@ pub(crate) struct Candidate {
     pub(crate) policy: Policy,
     pub(crate) servers: Servers,
     pub(crate) succession: LeadershipTransfer,
-    pub(crate) claimant: Mutex<Claimant>,
+    pub(crate) claimant: Arc<Mutex<Claimant>>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
     pub(crate) stopped: CancellationToken,
@@ -131,6 +132,15 @@ impl Candidate {
             metrics: self.metrics.clone(),
             timing,
         });
+        let revoker = Arc::new(Revoker {
+            ledger: ledger.clone(),
+            servers: servers.clone(),
+            records: storage.revocation_reader(),
+            metrics: self.metrics.clone(),
+            withdrawn: Notify::new(),
+            has_no_predecessor: SetOnce::new(),
+        });
+        let claim_keeper = ClaimKeeper::new(&revoker, &self.claimant, &self.url);
         let held_lookups = Semaphore::new(self.most_held_lookups);
         let api = router(Api {
             cluster: self.policy.cluster_id,
@@ -138,16 +148,10 @@ impl Candidate {
             url: self.url.clone(),
             lifecycle: lifecycle.clone(),
             held_lookups,
+            renews_until: claim_keeper.renews_until.subscribe(),
         });
         self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
 
-        let revoker = Arc::new(Revoker {
-            ledger: ledger.clone(),
-            servers: servers.clone(),
-            records: storage.revocation_reader(),
-            metrics: self.metrics.clone(),
-            withdrawn: Notify::new(),
-        });
         let reconciler = Reconciler {
             ledger: ledger.clone(),
             servers: servers.clone(),
@@ -160,7 +164,7 @@ impl Candidate {
             let _close = closed.drop_guard_ref();
             tokio::try_join!(
                 reconciler.run(),
-                revoker.keep_cleaning(&self.claimant),
+                claim_keeper.run(),
                 lifecycle.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
                 lifecycle.keep_scanning(),

@@ -5,8 +5,12 @@
 //! A dead controller's late write follows a listing from before its death. So it can equal the number
 //! of its successor's claim, and cannot exceed it.
 
-use tidewell_protocol::control::Claim;
-use tidewell_types::{ClusterId, Revocation, RevocationId};
+use tidewell_protocol::control::{Claim, GiveWay};
+use tidewell_types::{ClusterId, RevocationId};
+use tokio_util::sync::CancellationToken;
+
+/// All controllers on etcd have this nonce, since their election keeps two from leading at once.
+const ELECTED_NONCE: u32 = 0;
 
 /// What one run of a controller has claimed. It outlasts the run's terms.
 pub(crate) struct Claimant {
@@ -16,16 +20,40 @@ pub(crate) struct Claimant {
     nonce: u32,
     own: Option<Claim>,
     has_listed: bool,
-    is_replaced: bool,
+    pub(crate) replaced: CancellationToken,
 }
 
 impl Claimant {
     pub(crate) fn new(cluster: ClusterId, is_alone: bool, nonce: u32) -> Claimant {
-        Claimant { cluster, is_alone, nonce, own: None, has_listed: false, is_replaced: false }
+        let nonce = if is_alone { nonce.max(ELECTED_NONCE + 1) } else { ELECTED_NONCE };
+        let replaced = CancellationToken::new();
+        Claimant { cluster, is_alone, nonce, own: None, has_listed: false, replaced }
     }
 
     pub(crate) fn is_replaced(&self) -> bool {
-        self.is_replaced
+        self.replaced.is_cancelled()
+    }
+
+    pub(crate) fn own_id(&self) -> Option<RevocationId> {
+        self.own.map(|it| it.id(self.cluster))
+    }
+
+    /// The claims in a listing whose controllers may still run, because nothing else keeps them from it.
+    pub(crate) fn predecessors(&self, listed: &[RevocationId]) -> Vec<RevocationId> {
+        let is_anothers =
+            |&id: &_| Claim::from_id(id, self.cluster).is_some_and(|it| it.nonce != self.nonce);
+        listed.iter().copied().filter(is_anothers).collect()
+    }
+
+    /// Takes in a successor's word of its claim, as a listing would. Says whether it was meant, and stops.
+    pub(crate) fn give_way(&mut self, &GiveWay { replaced, by }: &GiveWay) -> bool {
+        let [replaced, by] = [replaced, by].map(|id| Claim::from_id(id, self.cluster));
+        let is_meant = self.is_alone && replaced.is_some_and(|it| it.nonce == self.nonce);
+        let is_later = self.own.zip(by).is_some_and(|(own, by)| by.number > own.number);
+        if is_meant && is_later {
+            self.replaced.cancel();
+        }
+        is_meant && self.is_replaced()
     }
 
     /// Whether a controller outside its etcd may be attaching tenants too. Nothing shows that a lone
@@ -34,16 +62,16 @@ impl Claimant {
         self.is_alone || !self.has_listed || self.own.is_some()
     }
 
-    /// Takes in a listing of `revoked/`, and leaves in it only what may be removed. It returns a
+    /// Takes in a listing of `revoked/`, and leaves in it only what may be removed. It returns the id of a
     /// claim that must be stored before that removal, unless the bucket has it already.
-    pub(crate) fn review(&mut self, listed: &mut Vec<RevocationId>) -> Option<Revocation> {
+    pub(crate) fn review(&mut self, listed: &mut Vec<RevocationId>) -> Option<RevocationId> {
         self.has_listed = true;
         let claims =
             Vec::from_iter(listed.iter().filter_map(|&id| Claim::from_id(id, self.cluster)));
         let rival = claims.iter().filter(|&&it| Some(it) != self.own).map(|it| it.number).max();
         let own = match self.own {
             Some(own) if self.is_alone && rival > Some(own.number) => {
-                self.is_replaced = true;
+                self.replaced.cancel();
                 listed.clear();
                 return None;
             }
@@ -52,8 +80,8 @@ impl Claimant {
             _ => Claim { number: rival.unwrap_or(0).saturating_add(1), nonce: self.nonce },
         };
         self.own = Some(own);
-        let stored = own.to_revocation(self.cluster);
-        listed.retain(|&id| id != stored.id);
+        let stored = own.id(self.cluster);
+        listed.retain(|&id| id != stored);
         (!claims.contains(&own)).then_some(stored)
     }
 }
@@ -67,7 +95,7 @@ mod tests {
     /// Has the controller list the bucket, and store and remove what it then would.
     fn check(claimant: &mut Claimant, bucket: &mut Vec<RevocationId>) {
         let mut removed = bucket.clone();
-        bucket.extend(claimant.review(&mut removed).map(|it| it.id));
+        bucket.extend(claimant.review(&mut removed));
         bucket.retain(|id| !removed.contains(id));
     }
 
@@ -88,13 +116,30 @@ mod tests {
     #[test]
     fn it_goes_on_after_a_late_write_of_its_predecessor_and_beside_another_clusters_claim() {
         let late = Claimant::new(CLUSTER, true, 9).review(&mut Vec::new()).unwrap();
-        let foreign = Claim { number: 50, nonce: 1 }.to_revocation(ClusterId(8));
+        let foreign = Claim { number: 50, nonce: 1 }.id(ClusterId(8));
         let (mut living, bucket) = (Claimant::new(CLUSTER, true, 1), &mut Vec::new());
-        for stray in [foreign.id, late.id, late.id, foreign.id] {
+        for stray in [foreign, late, late, foreign] {
             bucket.push(stray);
             check(&mut living, bucket);
             assert_eq!((living.is_replaced(), bucket.len()), (false, 1));
         }
+    }
+
+    #[test]
+    fn only_a_controller_with_other_records_is_a_predecessor_and_only_a_later_claim_stops_it() {
+        let (mut old, bucket) = (Claimant::new(CLUSTER, true, 9), &mut Vec::new());
+        check(&mut old, bucket);
+        let replaced = bucket[0];
+        assert_eq!(Claimant::new(CLUSTER, true, 9).predecessors(bucket), []);
+        let mut new = Claimant::new(CLUSTER, false, 9);
+        assert_eq!(new.predecessors(bucket), [replaced]);
+        check(&mut new, bucket);
+        assert_eq!(Claimant::new(CLUSTER, false, 5).predecessors(bucket), []);
+
+        let (by, equal) = (bucket[0], Claim { number: 1, nonce: 4 }.id(CLUSTER));
+        assert!(!old.give_way(&GiveWay { replaced, by: equal }));
+        assert!(!old.give_way(&GiveWay { replaced: equal, by }) && !old.is_replaced());
+        assert!(old.give_way(&GiveWay { replaced, by }) && old.is_replaced());
     }
 
     #[test]

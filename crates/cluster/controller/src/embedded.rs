@@ -13,6 +13,7 @@ use std::os::unix::fs::{MetadataExt, lchown};
 use std::panic;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use parking_lot::RwLock;
@@ -21,6 +22,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use tidewell_protocol::control::Revocations;
 use tidewell_types::{Revocation, RevocationId, ServerId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::encoding::{decode, encode};
 use crate::lease::LeaderLease;
@@ -44,6 +46,15 @@ pub struct Embedded {
     database: Arc<RwLock<Option<Database>>>,
     /// Keeps other controllers out while the database is closed.
     _locked_directory: Arc<File>,
+    identity: u32,
+}
+
+/// A copy of the file has another time of birth. If the file system keeps none, each run counts as a copy.
+fn identity_of(path: &Path) -> io::Result<u32> {
+    let file = fs::metadata(path)?;
+    let born = file.created().or_else(|_| file.modified())?;
+    let nanos = born.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    Ok(xxh3_64_with_seed(&nanos.to_le_bytes(), file.ino()) as u32)
 }
 
 impl Embedded {
@@ -72,12 +83,13 @@ impl Embedded {
             why => failed(&path, why),
         })?;
         _ = give_to_owner_of(&directory, &path);
+        let identity = identity_of(&path).map_err(|why| failed(&path, why))?;
         // Saving nothing makes the tables.
         save(&database, &Records::default()).map_err(|why| failed(&path, why))?;
         directory.sync_all().map_err(|why| failed(&path, why))?;
         _ = reserve_room(&path);
         let database = Arc::new(RwLock::new(Some(database)));
-        Ok(Embedded { path, database, _locked_directory: Arc::new(directory) })
+        Ok(Embedded { path, database, identity, _locked_directory: Arc::new(directory) })
     }
 
     /// Runs `work` on a thread that may block, if the database is open.
@@ -129,6 +141,10 @@ fn give_to_owner_of(directory: &File, path: &Path) -> io::Result<()> {
 
 #[async_trait]
 impl Storage for Embedded {
+    fn identity(&self) -> u32 {
+        self.identity
+    }
+
     /// The lock on the file has decided that already, provided that records can be saved.
     async fn campaign(&mut self, _: &str) -> Result<Standing, StorageError> {
         self.blocking(Embedded::reopen_if_closed).await?;
@@ -221,7 +237,7 @@ fn load(database: &Database) -> Result<Records, Cause> {
         // The leader removes those that it loads, and needs only their ids for that.
         let id = RevocationId(id.value());
         let revocation = decode_or_log(&id.to_string(), record.value());
-        records.revocations.push(revocation.unwrap_or(Revocation { id, names: [].into() }));
+        records.revocations.push(revocation.unwrap_or(Revocation::new(id, [].into())));
     }
     Ok(records)
 }

@@ -12,9 +12,10 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use parking_lot::Mutex;
 use tidewell_protocol::control::{
-    HEARTBEAT_PATH, READ_REVOCATIONS_PATH, REGISTER_PATH, REPLACED_STATUS, ReadRevocations,
-    Revocations,
+    GIVE_WAY_PATH, HEARTBEAT_PATH, READ_REVOCATIONS_PATH, REGISTER_PATH, REPLACED_STATUS,
+    ReadRevocations, Revocations,
 };
 use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::openapi;
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 use tower::ServiceExt;
 
 use crate::api::{discard, moved_to};
+use crate::claimant::Claimant;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::storage::RevocationReader;
@@ -52,6 +54,7 @@ pub(crate) struct Front {
     pub(crate) role: watch::Receiver<Role>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) cluster: ClusterId,
+    pub(crate) claimant: Arc<Mutex<Claimant>>,
     pub(crate) revocations: Arc<dyn RevocationReader>,
 }
 
@@ -61,6 +64,7 @@ pub(crate) fn router(front: Front) -> Router {
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(openapi_document))
         .route(READ_REVOCATIONS_PATH, post(revocations))
+        .route(GIVE_WAY_PATH, post(give_way))
         .fallback(dispatch)
         .with_state(front)
 }
@@ -91,6 +95,13 @@ async fn revocations(State(front): State<Front>, body: Body) -> Result<Json<Revo
         return Err(Error::unavailable(REPLACED).into());
     }
     Ok(Json(front.revocations.read(&known).await.map_err(Error::unavailable)?))
+}
+
+/// It answers only once the term has ended, after which it renews no lease.
+async fn give_way(State(mut front): State<Front>, body: Body) -> Result<Json<bool>, Refusal> {
+    let order = parse_body(body, SMALL_BODY_BYTES).await?;
+    let is_meant = front.claimant.lock().give_way(&order);
+    Ok(Json(is_meant && front.role.wait_for(|it| matches!(it, Role::Replaced)).await.is_ok()))
 }
 
 async fn dispatch(

@@ -23,6 +23,7 @@ mod api;
 mod branches;
 mod candidate;
 mod changes;
+mod claim_keeper;
 mod claimant;
 mod config;
 mod console;

@@ -180,7 +180,7 @@ impl Lifecycle {
     async fn try_store(&self, target: &Run, route: &Route) -> Result<(), Error> {
         // This revokes nothing. If it is left behind, it is removed as any other revocation is.
         let id = xxh3_128_with_seed(route.tenant.as_str().as_bytes(), route.generation.0);
-        let trial = Revocation { id: RevocationId(id), names: [].into() };
+        let trial = Revocation::new(RevocationId(id), [].into());
         let write = async {
             self.servers.write_revocation(target, &trial).await?;
             let ids = [trial.id];

@@ -1,37 +1,34 @@
-//! Takes each revocation through the steps of S5, and removes those that nobody relies on.
+//! Takes each revocation through the steps of S5.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use futures::{FutureExt, StreamExt};
 use tidewell_types::{Error, Revocation, SERVING_LEASE_WAIT};
-use tokio::sync::Notify;
-use tokio::time::{Instant, interval, sleep, timeout};
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::claimant::Claimant;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::placement::RELIANCE;
-use crate::servers::Servers;
+use crate::roster::Run;
+use crate::servers::{RETRY_PAUSE, Servers};
 use crate::storage::RevocationReader;
 
 /// A failover is waiting for the write, so after this long another server is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_millis(100);
-const CLEANUP_RETRY: Duration = Duration::from_secs(1);
-/// A write that lands after its removal leaves a key that only a later listing finds.
-const CLEANUP_PERIOD: Duration = Duration::from_secs(3600);
-/// A lone controller lists this often, since the same listing shows whether it has been replaced.
-const CLAIM_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 pub(crate) struct Revoker {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) servers: Servers,
     pub(crate) records: Arc<dyn RevocationReader>,
     pub(crate) metrics: Arc<Metrics>,
+    /// Rings when the bucket has something to remove.
     pub(crate) withdrawn: Notify,
+    /// Set once no earlier lone controller renews leases, which no revocation would end.
+    pub(crate) has_no_predecessor: SetOnce<()>,
 }
 
 impl Revoker {
@@ -48,7 +45,9 @@ impl Revoker {
 
     async fn rely_on(&self, revocation: &Revocation) -> Result<(), Error> {
         let id = revocation.id;
+        self.ledger.until_closed(self.has_no_predecessor.wait()).await?;
         self.write_to_bucket(revocation).await?;
+        self.ledger.without_waiting(|it| it.note_in_bucket(id))?;
         sleep(SERVING_LEASE_WAIT).await;
         // Records that were restored meanwhile would have let the followers extend the leases.
         let found = loop {
@@ -69,68 +68,43 @@ impl Revoker {
         Ok(())
     }
 
-    async fn write_to_bucket(&self, revocation: &Revocation) -> Result<(), Error> {
-        let mut writes = FuturesUnordered::new();
+    /// Stores a revocation or a claim.
+    pub(crate) async fn write_to_bucket(&self, revocation: &Revocation) -> Result<(), Error> {
+        let write = |run| async move { self.servers.write_revocation(&run, revocation).await };
+        self.on_any_server(HEDGE_DELAY, write).await
+    }
+
+    /// Has one server after another run an errand, until one has succeeded. The next is asked as well
+    /// after each `hedge_delay`.
+    pub(crate) async fn on_any_server<T, Errand: Future<Output = Result<T, Error>>>(
+        &self,
+        hedge_delay: Duration,
+        errand: impl Fn(Run) -> Errand,
+    ) -> Result<T, Error> {
+        let mut errands = FuturesUnordered::new();
         let mut busy = Vec::new();
-        let mut hedge = interval(HEDGE_DELAY);
+        let mut due = Instant::now();
         let mut turn = 0;
         loop {
             tokio::select! {
                 biased;
-                Some((server, written)) = writes.next() => match written {
-                    Ok(()) => return self.ledger.without_waiting(|it| it.note_in_bucket(revocation.id)),
+                Some((server, result)) = errands.next() => match result {
+                    Ok(result) => return Ok(result),
                     Err(_) => busy.retain(|&it| it != server),
                 },
-                _ = hedge.tick() => {
+                () = sleep_until(due) => {
                     let runs = self.ledger.without_waiting(|it| it.roster().errand_runs(Instant::now()));
                     let mut runs = runs?;
+                    due = Instant::now() + if runs.is_empty() { RETRY_PAUSE } else { hedge_delay };
                     runs.retain(|run| !busy.contains(&run.server));
                     if let Some(run) = runs.get(turn % runs.len().max(1)).cloned() {
                         turn += 1;
-                        busy.push(run.server);
-                        writes.push(async move {
-                            (run.server, self.servers.write_revocation(&run, revocation).await)
-                        });
+                        let server = run.server;
+                        busy.push(server);
+                        errands.push(errand(run).map(move |result| (server, result)));
                     }
                 }
             }
         }
-    }
-
-    /// Removes from the bucket the revocations of earlier terms, and those that are withdrawn. It
-    /// also keeps the controller's claim there, and fails once another controller has replaced that.
-    pub(crate) async fn keep_cleaning(&self, claimant: &Mutex<Claimant>) -> Result<(), Error> {
-        let period = if claimant.lock().is_alone { CLAIM_CHECK_PERIOD } else { CLEANUP_PERIOD };
-        let mut turn = 0;
-        loop {
-            let cleaned = self.clean(turn, claimant).await;
-            if claimant.lock().is_replaced() {
-                return Err(Error::unavailable("another controller has replaced this one"));
-            }
-            if cleaned.is_ok() {
-                turn = 0;
-                _ = timeout(period, self.withdrawn.notified()).await;
-            } else {
-                turn += 1;
-                sleep(CLEANUP_RETRY).await;
-            }
-        }
-    }
-
-    async fn clean(&self, turn: usize, claimant: &Mutex<Claimant>) -> Result<(), Error> {
-        let run = self.ledger.with(|it| it.roster().errand_run(turn, Instant::now())).await??;
-        let mut listed = self.servers.list_revocations(&run).await?;
-        // This fails unless the controller still leads, so the listing has none of a successor's.
-        self.ledger.with(|placement| listed.retain(|&id| !placement.has_revocation(id))).await?;
-        let claim = claimant.lock().review(&mut listed);
-        let may_have_rival = claimant.lock().may_have_rival();
-        self.ledger.with(|placement| placement.may_have_rival = may_have_rival).await?;
-        if let Some(claim) = claim {
-            self.servers.write_revocation(&run, &claim).await?;
-        }
-        if listed.is_empty() {
-            return Ok(());
-        }
-        self.servers.remove_revocations(&run, &listed).await
     }
 }

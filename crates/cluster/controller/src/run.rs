@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{
     AccessConfig, AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES,
@@ -126,7 +127,11 @@ pub async fn serve(
 ) -> Result<(), RunError> {
     let role = watch::Sender::new(Role::Undecided("it is starting".into()));
     let metrics = Arc::new(Metrics { keys: keys.clone(), ..Metrics::default() });
+    let is_alone = storage.offer_board().is_none();
+    let claimant =
+        Arc::new(Mutex::new(Claimant::new(policy.cluster_id, is_alone, storage.identity())));
     let front = Front {
+        claimant: claimant.clone(),
         role: role.subscribe(),
         metrics: Arc::clone(&metrics),
         cluster: policy.cluster_id,
@@ -147,10 +152,9 @@ pub async fn serve(
     };
     let answering_offers = succession.clone().keep_answering_offers(role.subscribe());
     let _answering_offers = AbortOnDropHandle::new(tokio::spawn(answering_offers));
-    let claimant = Claimant::new(policy.cluster_id, succession.board.is_none(), policy.seed as u32);
     let candidate = Candidate {
         succession,
-        claimant: claimant.into(),
+        claimant,
         url,
         policy,
         servers,

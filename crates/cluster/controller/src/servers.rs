@@ -15,10 +15,10 @@ use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_BATCH_PATH, ATTACH_PATH, Attach, BATCH_LIMIT, BOOT_HEADER, CHECK_RESTORE_PATH,
     COMMIT_PATH, CheckRestore, Commit, DETACH_PATH, Detach, EXPECT_PATH, Expect, FLUSH_PATH, Flush,
-    HAND_OVER_PATH, HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH, NEEDS_PURGE_PATH,
-    Obstacle, Outcome, PROBE_PATH, PROLONG_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, Prolong,
-    PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STILL_EXPECTS_PATH, STOP_PATH, Stop,
-    WARM_PATH, WRITE_REVOCATION_PATH, Warm,
+    GIVE_WAY_PATH, GiveWay, HAND_OVER_PATH, HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH,
+    NEEDS_PURGE_PATH, Obstacle, Outcome, PROBE_PATH, PROLONG_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    Prolong, PublishHeat, Purge, READ_CLAIMANT_PATH, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
+    STILL_EXPECTS_PATH, STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{
     ClusterQuery, ErrorBody, LayersQuery, Route, TargetQuery, TenantState, TenantUsage,
@@ -168,6 +168,25 @@ impl Servers {
 
     pub(crate) async fn list_revocations(&self, run: &Run) -> Result<Vec<RevocationId>, Error> {
         self.send(run.server, self.post_to(run, LIST_REVOCATIONS_PATH)).await
+    }
+
+    /// The URL of the controller that has stored a claim, if the claim has one.
+    pub(crate) async fn read_claimant(
+        &self,
+        run: &Run,
+        claim: RevocationId,
+    ) -> Result<Option<String>, Error> {
+        self.send(run.server, self.post_to(run, READ_CLAIMANT_PATH).json(&claim)).await
+    }
+
+    /// Whether the controller at a base URL confirms that it has stopped leading.
+    pub(crate) async fn makes_give_way(&self, url: &str, order: &GiveWay) -> bool {
+        let request = self.post(format!("{url}{GIVE_WAY_PATH}")).json(order);
+        let answer = async {
+            let response = self.http.send(self.credentials.authorize(request, None)).await?;
+            Ok::<bool, HttpError>(HttpError::unless_successful(response).await?.json().await?)
+        };
+        answer.await.unwrap_or(false)
     }
 
     pub(crate) async fn remove_revocations(

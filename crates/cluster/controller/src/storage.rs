@@ -39,6 +39,12 @@ pub trait Storage: Send + 'static {
         None
     }
 
+    /// Tells a lone controller's records from all others, even from a copy. A claim that has this number is
+    /// from an earlier run on the same records, which has ended.
+    fn identity(&self) -> u32 {
+        0
+    }
+
     /// A handle that reads the revocations, whether or not this controller leads.
     fn revocation_reader(&self) -> Arc<dyn RevocationReader>;
 }

@@ -3,11 +3,17 @@
 mod scripted;
 
 use std::fs;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewell_controller::{Embedded, Records, Storage, StorageError};
+use tidewell_protocol::control::{Claim, LIST_REVOCATIONS_PATH, WRITE_REVOCATION_PATH};
+use tokio::time::Instant;
 
-use self::scripted::rig::{Rig, TIMELESS};
+use self::scripted::rig::{CLUSTER, Rig, TIMELESS};
+
+/// For how long a listing of the claims lets a lone controller renew leases.
+const CLAIM_LEASE: Duration = Duration::from_millis(3500);
 
 struct Backend(TempDir);
 
@@ -93,4 +99,40 @@ async fn a_damaged_revocation_is_loaded_so_that_the_leader_removes_it() {
     storage.revocation_reader().read(&[]).await.expect_err("it lets leases be extended");
     let loaded = storage.load().await.unwrap().revocations;
     assert_eq!(Vec::from_iter(loaded.iter().map(|it| it.id.0)), [7]);
+}
+
+#[test]
+fn a_copy_of_the_records_has_another_identity() {
+    let [dir, copy] = [(); 2].map(|()| TempDir::new().unwrap());
+    let identity = |dir: &TempDir| Embedded::open(dir.path()).unwrap().identity();
+    let first = identity(&dir);
+    fs::copy(dir.path().join("placement.redb"), copy.path().join("placement.redb")).unwrap();
+    assert_ne!(identity(&copy), first);
+}
+
+#[tokio::test]
+async fn no_owner_is_revoked_before_a_silent_predecessor_has_had_time_to_list_the_claims() {
+    let rig = Rig::new(TIMELESS).await;
+    rig.bucket.lock().revoked.insert(Claim { number: 1, nonce: 1 }.id(CLUSTER));
+    let began = Instant::now();
+    let [mut server] = rig.add_servers().await;
+    rig.create(&server).await;
+    server.script(&[WRITE_REVOCATION_PATH]);
+    rig.register(&server, 2).await.unwrap();
+    server.expect(WRITE_REVOCATION_PATH, None).await.obey();
+    assert!(began.elapsed() > CLAIM_LEASE);
+}
+
+#[tokio::test]
+async fn a_lone_controller_that_was_paused_renews_no_lease_before_it_has_tried_to_list_the_claims()
+{
+    let rig = Rig::new(TIMELESS).await;
+    let [server] = rig.add_servers().await;
+    rig.create(&server).await;
+    server.script(&[LIST_REVOCATIONS_PATH]);
+    // The controller shares this thread.
+    std::thread::sleep(CLAIM_LEASE);
+    let resumed = Instant::now();
+    assert_eq!(rig.leases(&server).await, serde_json::json!([["a", 1]]));
+    assert!(resumed.elapsed() >= Duration::from_secs(1));
 }

@@ -96,7 +96,7 @@ async fn a_leader_that_was_replaced_redirects_to_its_successor_and_can_lead_agai
     // A follower reads its successor's revocations itself, however large they are.
     let names = (0..Revocation::MOST_NAMES)
         .map(|it| (format!("{it:063}").parse().unwrap(), Generation(u64::MAX)));
-    let revocation = |id| Revocation { id: RevocationId(id), names: names.clone().collect() };
+    let revocation = |id| Revocation::new(RevocationId(id), names.clone().collect());
     let revocations = Vec::from_iter((0..6).map(revocation));
     rival.save(Records { revocations: revocations.clone(), ..Records::default() }).await.unwrap();
     assert!(rig.revocations().await == json!(revocations));

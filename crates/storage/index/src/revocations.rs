@@ -74,6 +74,7 @@ fn encode(revocation: &Revocation) -> Bytes {
         put_tenant(&mut out, tenant);
         put_varint(&mut out, generation.0);
     }
+    out.extend(revocation.claimant_url.iter().flat_map(|url| url.bytes()));
     seal(out).0
 }
 
@@ -85,5 +86,10 @@ fn decode(id: RevocationId, body: &[u8]) -> Result<Revocation, Malformed> {
     let names = list(&mut fields, usize::MAX, |fields| {
         Ok((tenant(fields)?, Generation(fields.varint()?)))
     })?;
-    fields.finish().map(|()| Revocation { id, names: names.into_iter().collect() })
+    let url = str::from_utf8(fields.rest()).map_err(|_| Malformed("its URL is not text"))?;
+    if !url.is_empty() && !names.is_empty() {
+        return Err(Malformed("it has both names and a URL"));
+    }
+    let claimant_url = (!url.is_empty()).then(|| url.to_owned());
+    Ok(Revocation { id, names: names.into_iter().collect(), claimant_url })
 }

@@ -129,7 +129,7 @@ enum Action {
 }
 
 pub async fn run(Args { action, connect }: Args) -> Result<()> {
-    // The others show only a tenant's state, which an operator needs in an outage of the store too.
+    // The others must work in an outage of the store too, so their answer is checked before it is shown.
     let shows_wal =
         matches!(action, Action::LsnAt(_) | Action::ChangedPages(_) | Action::Commits(_));
     let options = ClientOptions { checks_undurable_wal: shows_wal, ..connect.options()? };
@@ -183,7 +183,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             state_after_change(client.tenant(&tenant)).await?
         }
     };
-    format.print(&state, show::describe(&state))
+    show::print(&state, &connect).await
 }
 
 /// A refusal of this read must not pass for a refusal of the change before it.

@@ -1,8 +1,9 @@
-//! Two controllers without etcd share only the bucket, through which the later one stops the earlier.
+//! A controller stops the lone one that it replaces, by a call or through the bucket.
 
 use std::process::Stdio;
 use std::time::Duration;
 
+use serde_json::Value;
 use tidewell_client::{Client, ClientOptions, WriterOptions};
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::{Etcd, Node};
@@ -35,6 +36,34 @@ async fn replace_controller(rig: &mut Rig, etcd: Option<&Etcd>) -> [Child; 2] {
     [controller, server]
 }
 
+/// The successor cannot read the first controller's URL, and so cannot call it.
+async fn keep_controllers_apart(rig: &Rig) {
+    rig.store().hold(Hold::before(Method::Get, "revoked/").sent_by("server-1")).await.unwrap();
+}
+
+/// What `tenant show` prints as JSON, through the first controller.
+async fn show(rig: &Rig, name: &str) -> Option<Value> {
+    let mut show = Command::new(TIDEWELL);
+    show.args(["tenant", "show", name, "--json", "--timeout=2m", "--url", &rig.cluster.url()]);
+    let output = show.env_clear().output().await.unwrap();
+    output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[tokio::test]
+async fn a_successor_stops_a_lone_controller_that_is_cut_off_from_the_bucket() {
+    let mut rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, old, store) = (shop.save(10).await, shop.owner().await, rig.store());
+    let has_only_a_claim = async || store.list("revoked/").await.unwrap().len() == 1;
+    eventually("the first controller has claimed the bucket", has_only_a_claim).await;
+    store.set_faults_for("server-0", &outage()).await.unwrap();
+
+    let _successors = replace_controller(&mut rig, None).await;
+    let state = rig.client.tenant(shop.tenant.name()).state().await.unwrap();
+    assert!(state.generation > old.route.generation);
+    assert!(old.append(saved, &shop.compose(5)).await.is_err(), "a replaced owner takes WAL");
+}
+
 #[tokio::test]
 async fn a_lone_controller_that_was_replaced_while_it_runs_keeps_no_replaced_owner_answering() {
     let mut rig = Rig::start(1).await;
@@ -46,6 +75,7 @@ async fn a_lone_controller_that_was_replaced_while_it_runs_keeps_no_replaced_own
     // So the first controller goes on renewing the old owner until the takeover has left no trace.
     let checks =
         store.hold(Hold::before(Method::List, "revoked/").sent_by("server-0")).await.unwrap();
+    keep_controllers_apart(&rig).await;
 
     let _successors = replace_controller(&mut rig, None).await;
     let replaced = rig.client.tenant(shop.tenant.name());
@@ -70,8 +100,12 @@ async fn a_lone_controller_that_was_replaced_while_it_runs_keeps_no_replaced_own
 async fn assert_replaced_owners_wal_is_hidden(is_cut_off: bool) {
     let mut rig = Rig::start(1).await;
     // The first head check ends an owner, so each way to see WAL gets a tenant of its own.
-    let mut subjects =
-        [rig.create("shop", 0).await, rig.create("inn", 0).await, rig.create("bar", 0).await];
+    let mut subjects = [
+        rig.create("shop", 0).await,
+        rig.create("inn", 0).await,
+        rig.create("bar", 0).await,
+        rig.create("pub", 0).await,
+    ];
     let mut owners = Vec::new();
     for subject in &mut subjects {
         subject.save(10).await;
@@ -85,6 +119,7 @@ async fn assert_replaced_owners_wal_is_hidden(is_cut_off: bool) {
     } else {
         store.hold(Hold::before(Method::List, "revoked/").sent_by("server-0")).await.unwrap();
     }
+    keep_controllers_apart(&rig).await;
 
     let _successors = replace_controller(&mut rig, None).await;
     for (subject, old) in subjects.iter_mut().zip(&owners) {
@@ -94,17 +129,19 @@ async fn assert_replaced_owners_wal_is_hidden(is_cut_off: bool) {
     }
 
     let client = rig.new_client().with_deadline(BRIEFLY);
-    let [shop, inn, bar] = subjects.each_ref().map(|it| client.tenant(it.tenant.name()));
+    let [shop, inn, bar, _] = subjects.each_ref().map(|it| client.tenant(it.tenant.name()));
     assert_eq!(shop.route().await.unwrap(), owners[0].route);
-    let (marks, read, explained) = tokio::join!(
+    let (marks, read, explained, shown) = tokio::join!(
         shop.marks(),
         inn.read_page(subjects[1].tip.lsn, PageNo(0)),
         bar.explain(subjects[2].tip.lsn, PageNo(0)),
+        show(&rig, "pub"),
     );
     let is_told = marks.is_ok_and(|it| it.ingested == subjects[0].tip);
+    let is_printed = shown.is_some_and(|it| it["ingested_lsn"] == subjects[3].tip.lsn.0);
     assert_eq!(
-        [is_told, read.is_ok(), explained.is_ok()],
-        [false; 3],
+        [is_told, read.is_ok(), explained.is_ok(), is_printed],
+        [false; 4],
         "a replaced owner's WAL is shown"
     );
 }
@@ -160,7 +197,6 @@ async fn an_outage_under_a_lone_controller_hides_only_the_unchecked_wal_of_other
     let newcomer = rig.new_client().tenant(shop.tenant.name());
     newcomer.read_page(saved, PageNo(0)).await.unwrap();
     assert!(newcomer.mark_before(saved).await.unwrap().lsn < saved);
-    let mut show = Command::new(TIDEWELL);
-    show.args(["tenant", "show", "shop", "--timeout=2m", "--url", &rig.cluster.url()]).env_clear();
-    assert!(show.output().await.unwrap().status.success());
+    let shown = show(&rig, "shop").await.unwrap();
+    assert!(shown["durable_lsn"] == saved.0 && shown["undurable_bytes"] != 0, "{shown}");
 }

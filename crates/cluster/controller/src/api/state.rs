@@ -6,9 +6,10 @@ use axum::Json;
 use axum::extract::State;
 use tidewell_protocol::serving::Refusal;
 use tidewell_types::ClusterId;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use super::registrations::Registrations;
+use crate::claim_keeper::RenewalLimit;
 use crate::lifecycle::Lifecycle;
 
 pub(crate) struct Api {
@@ -18,6 +19,7 @@ pub(crate) struct Api {
     pub(crate) lifecycle: Arc<Lifecycle>,
     /// Bounds the lookups that wait for a new route, since each takes a connection.
     pub(crate) held_lookups: Semaphore,
+    pub(crate) renews_until: watch::Receiver<RenewalLimit>,
     pub(crate) registrations: Registrations,
 }
 

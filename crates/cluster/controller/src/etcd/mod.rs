@@ -199,7 +199,7 @@ impl Storage for Etcd {
             self.load_all::<RevocationId, Revocation>(REVOKED),
         )?;
         // The leader removes the revocations that it loads, and needs only their ids for that.
-        let or_empty = |(id, it): (_, Option<_>)| it.unwrap_or(Revocation { id, names: [].into() });
+        let or_empty = |(id, it): (_, Option<_>)| it.unwrap_or(Revocation::new(id, [].into()));
         Ok(Records {
             tenants: tenants.into_iter().filter_map(|(name, it)| Some((name, it?))).collect(),
             servers: servers.into_iter().filter_map(|(id, it)| Some((id, it?))).collect(),

@@ -37,7 +37,7 @@ struct Standing {
 
 impl Revocations {
     fn insert(&mut self, standing: Standing) {
-        let Revocation { id, names } = &standing.revocation;
+        let Revocation { id, names, .. } = &standing.revocation;
         for (name, &generation) in names {
             self.by_name
                 .entry(name.clone())
@@ -162,7 +162,7 @@ impl Placement {
         let mut made = Vec::new();
         for names in wanted.chunks(Revocation::MOST_NAMES) {
             let id = RevocationId(self.random.u128(..));
-            let revocation = Revocation { id, names: names.iter().cloned().collect() };
+            let revocation = Revocation::new(id, names.iter().cloned().collect());
             self.unsaved.revocations.push(revocation.clone());
             made.push(revocation.clone());
             let standing = Standing {

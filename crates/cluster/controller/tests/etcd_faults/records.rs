@@ -35,8 +35,7 @@ async fn a_damaged_record_counts_as_lost_and_harms_no_other() {
     let mut storage = backend.open();
     campaign(&mut *storage, "leader").await;
     let id = RevocationId(7);
-    let revocations =
-        vec![Revocation { id, names: [("a".parse().unwrap(), Generation(3))].into() }];
+    let revocations = vec![Revocation::new(id, [("a".parse().unwrap(), Generation(3))].into())];
     storage.save(Records { revocations, ..records(4, 3) }).await.unwrap();
     backend.damage("tenants/t00001", r#""generation":"#, 4).await;
     backend.damage("tenants/t00002", r#""generation""#, 1).await;
@@ -45,7 +44,7 @@ async fn a_damaged_record_counts_as_lost_and_harms_no_other() {
 
     let revocations = storage.revocation_reader();
     revocations.read(&[]).await.expect_err("a damaged revocation lets leases be extended");
-    let revocations = vec![Revocation { id, names: [].into() }];
+    let revocations = vec![Revocation::new(id, [].into())];
     assert_eq!(storage.load().await.unwrap(), Records { revocations, ..records(1, 3) });
     storage.save(Records { removed_revocations: vec![id], ..Records::default() }).await.unwrap();
     assert_eq!(storage.revocation_reader().read(&[]).await.unwrap().new, []);

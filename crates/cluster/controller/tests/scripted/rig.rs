@@ -81,6 +81,10 @@ impl Storage for Gated {
         self.0.save(records).await
     }
 
+    fn identity(&self) -> u32 {
+        self.0.identity()
+    }
+
     fn offer_board(&self) -> Option<Arc<dyn OfferBoard>> {
         self.0.offer_board()
     }

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tidewell_auth::Subject;
+use tidewell_index::StoredRevocation;
 use tidewell_protocol::control::{
     Attach, BATCH_LIMIT, Commit, Detach, Expect, HandOver, Obstacle, Outcome, PublishHeat, Purge,
     Stop, WARM_LIMIT, Warm,
@@ -167,6 +168,15 @@ pub async fn write_revocation(State(server): Shared, body: Body) -> Answer<()> {
 pub async fn list_revocations(State(server): Shared) -> Answer<Vec<RevocationId>> {
     server.wait_until_registered(START_LIMIT).await?;
     Ok(Json(tidewell_index::list_revocations(&server.store).await.map_err(Error::unavailable)?))
+}
+
+pub async fn read_claimant(State(server): Shared, body: Body) -> Answer<Option<String>> {
+    let id = receive(&server, body).await?;
+    let found = tidewell_index::read_revocation(&server.store, id).await;
+    Ok(Json(match found.map_err(Error::unavailable)? {
+        StoredRevocation::Whole(claim) => claim.claimant_url,
+        StoredRevocation::Removed | StoredRevocation::Unreadable => None,
+    }))
 }
 
 pub async fn remove_revocations(State(server): Shared, body: Body) -> Answer<()> {

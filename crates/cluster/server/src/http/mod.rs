@@ -25,8 +25,8 @@ use tidewell_protocol::control::{
     ATTACH_BATCH_PATH, ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH,
     EXPECT_PATH, FLUSH_PATH, HAND_OVER_PATH, INSPECT_PATH, LEND_PATH, LIST_BRANCHES_PATH,
     LIST_REVOCATIONS_PATH, LOCATE_PATH, NEEDS_PURGE_PATH, PROBE_PATH, PROLONG_PATH,
-    PUBLISH_HEAT_PATH, PURGE_PATH, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STILL_EXPECTS_PATH,
-    STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
+    PUBLISH_HEAT_PATH, PURGE_PATH, READ_CLAIMANT_PATH, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
+    STILL_EXPECTS_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{ClusterQuery, Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -89,6 +89,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(LIST_BRANCHES_PATH, post(branches::list))
         .route(SCAN_PATH, post(control::scan))
         .route(WRITE_REVOCATION_PATH, post(control::write_revocation))
+        .route(READ_CLAIMANT_PATH, post(control::read_claimant))
         .route(LIST_REVOCATIONS_PATH, post(control::list_revocations))
         .route(REMOVE_REVOCATIONS_PATH, post(control::remove_revocations))
         .route("/v1/status", get(status))

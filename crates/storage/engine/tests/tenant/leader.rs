@@ -27,7 +27,7 @@ pub fn attach_order(tenant: &str, generation: u64, purpose: Purpose) -> Attach {
 
 pub fn revocation(tenant: &str, generation: u64) -> Revocation {
     let names = [(name(tenant), Generation(generation))].into();
-    Revocation { id: RevocationId(generation.into()), names }
+    Revocation::new(RevocationId(generation.into()), names)
 }
 
 impl Server {

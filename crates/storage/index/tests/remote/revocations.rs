@@ -12,7 +12,7 @@ async fn rule_s5_the_largest_revocation_is_written_listed_read_and_removed() {
     let store = bucket.store();
     let id = RevocationId(7);
     let entry = |number| (format!("{number:063}").parse().unwrap(), Generation(u64::MAX));
-    let revocation = Revocation { id, names: (0..Revocation::MOST_NAMES).map(entry).collect() };
+    let revocation = Revocation::new(id, (0..Revocation::MOST_NAMES).map(entry).collect());
     bucket.plant("revoked/notes.txt", "stray");
     for _ in 0..2 {
         write_revocation(&store, &revocation).await.unwrap();
