@@ -113,7 +113,7 @@ const KINDS: &[Kind] = &[
     (
         "admission",
         parses::<Admission>,
-        r#"{"admitted":{"session":7,"servers":1,"attach":[{"tenant":"t","generation":2,"session":7,
+        r#"{"admitted":{"version":"1","session":7,"servers":1,"attach":[{"tenant":"t","generation":2,"session":7,
             "purpose":"replace","receipts":[]}]}}"#,
     ),
     (

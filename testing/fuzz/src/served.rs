@@ -184,7 +184,8 @@ fn http_seeds() -> Vec<Vec<u8>> {
             ),
             (
                 "server POST /v1/internal/hand-over",
-                r#"{"tenant":"t","generation":1,"session":7,"id":1,"successor":{"tenant":"t",
+                r#"{"tenant":"t","generation":1,"session":7,"id":1,"successor_id":8,
+                "successor":{"tenant":"t",
                 "cluster":"00000000000000000000000000000001","incarnation":1,"generation":2,
                 "server":1,"address":"","url":""}}"#,
             ),

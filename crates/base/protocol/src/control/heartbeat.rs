@@ -10,6 +10,7 @@ use tidewell_types::{
 
 use super::Attach;
 use crate::http::{ServerProfile, ServerStatus};
+use crate::serving::VERSION;
 
 /// On the leader: takes [`Starting`], and answers `null`.
 pub const STARTING_PATH: &str = "/v1/internal/starting";
@@ -27,6 +28,20 @@ pub const EAGER_HEARTBEAT_PERIOD: Duration = Duration::from_millis(5);
 pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
 /// The time between the reports that carry [`HealthReport::loads`].
 pub const LOAD_PERIOD: Duration = Duration::from_secs(3);
+
+/// The major and minor version of the oldest server or controller that can be in a cluster with this one.
+const OLDEST_PEER: [u32; 2] = [0, 3];
+
+/// Fails if a `peer`, such as "the controller", is too old. It would misread orders, and could not read
+/// today's indexes. The version is empty if the peer has named none.
+pub fn check_peer_version(peer: &str, version: &str) -> Result<(), String> {
+    let numbers = version.split('.').map_while(|it| it.parse::<u32>().ok());
+    if numbers.ge(OLDEST_PEER) {
+        return Ok(());
+    }
+    let version = if version.is_empty() { "of an earlier version" } else { version };
+    Err(format!("{peer} runs Tidewell {version}, which cannot work with {VERSION}; upgrade it"))
+}
 
 /// Names one registration of one run with one leader, which chooses the number at random.
 ///
@@ -120,8 +135,11 @@ pub enum Admission {
         attach: Vec<Attach>,
         /// How many servers the cluster has. They share one store, so each paces its attaches by that.
         servers: usize,
+        /// The leader's version of Tidewell. See [`check_peer_version`].
+        #[serde(default)]
+        version: String,
     },
-    /// The server belongs to another cluster. A server that has never been admitted exits.
+    /// The server belongs to another cluster, or is too old. A server that has never been admitted exits.
     Refused {
         /// Explains that to an operator.
         why: String,

@@ -361,7 +361,6 @@ pub struct HandOver {
     /// Where the tenant will be. An owner that cannot commit is given none, and only stops.
     pub successor: Option<Route>,
     /// What the last index is to name: the session in which that server was told to [`Expect`] the tenant.
-    #[serde(default)]
     pub successor_id: SuccessorId,
 }
 

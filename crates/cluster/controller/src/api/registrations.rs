@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tidewell_protocol::control::{Admission, Attach, Register, Session};
+use tidewell_protocol::control::{Admission, Attach, Register, Session, check_peer_version};
 use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -28,9 +28,12 @@ struct FirstAnswer {
 
 impl Registrations {
     pub(super) async fn answer(&self, ledger: &Ledger, run: &Register) -> Result<Admission, Error> {
+        if let Err(why) = check_peer_version("the server", &run.profile.version) {
+            return Ok(Admission::Refused { why });
+        }
         let mut answers = self.0.lock().await;
         let (admission, batch) = ledger.apply(|it| it.register(run, Instant::now()));
-        let Ok(Admission::Admitted { session, mut attach, servers }) = admission else {
+        let Ok(Admission::Admitted { session, mut attach, servers, version }) = admission else {
             return ledger.without_waiting(|_| admission)?;
         };
         let generation = |order: &Attach| (order.tenant.clone(), order.generation);
@@ -44,6 +47,6 @@ impl Registrations {
         attach.retain(|order| first.generations.contains(&generation(order)));
         let (saved, servers) = (ledger.wait_until_saved(first.batch), first.servers);
         drop(answers);
-        saved.await.map(|()| Admission::Admitted { session, attach, servers })
+        saved.await.map(|()| Admission::Admitted { session, attach, servers, version })
     }
 }

@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use tidewell_protocol::control::{
     Admission, Attach, Heartbeat, HeartbeatReply, Register, Renewal, Session, Starting,
 };
+use tidewell_protocol::serving::VERSION;
 use tidewell_types::{Error, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
@@ -37,7 +38,12 @@ impl Placement {
             self.adopt_standbys(run.server, &run.standing_by);
         }
         let attach = self.pending_attaches(run.server, now);
-        Ok(Admission::Admitted { session, attach, servers: self.roster.size() })
+        Ok(Admission::Admitted {
+            session,
+            attach,
+            servers: self.roster.size(),
+            version: VERSION.into(),
+        })
     }
 
     fn objection_to(&self, Register { cluster, store, .. }: &Register) -> Option<String> {

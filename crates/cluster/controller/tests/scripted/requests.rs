@@ -3,7 +3,6 @@
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{ATTACH_PATH, INSPECT_PATH, Outcome, REGISTER_PATH};
-use tidewell_protocol::http::ServerProfile;
 
 use super::rig::{BRIEF, CLUSTER, Rig, TENANT, TIMELESS};
 
@@ -71,7 +70,7 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
     let bad_url = json!({
         "cluster": CLUSTER, "store": "", "server": 0, "boot": 2, "attempt": 1, "address": "",
         "url": "nowhere", "holding": [], "receipts": [],
-        "generation_floor": 0, "profile": ServerProfile::default(),
+        "generation_floor": 0, "profile": super::rig::profile(),
     });
     for (method, path, body, status) in [
         ("PUT", "/v1/tenants/Upper", Value::Null, 400),

@@ -259,7 +259,7 @@ impl Rig {
             "cluster": CLUSTER, "store": "s3://bucket", "server": server.id, "boot": boot,
             "attempt": self.counter.fetch_add(1, SeqCst), "address": "wire:1", "url": server.url,
             "holding": holding, "receipts": [],
-            "generation_floor": 0, "profile": ServerProfile::default(),
+            "generation_floor": 0, "profile": profile(),
         });
         let registering = self.start("POST", REGISTER_PATH, registration);
         let run = server.run.clone();
@@ -312,6 +312,10 @@ impl Rig {
         while self.ask("PUT", TENANT, json!({"server": server.id})).await.status == 503 {}
         assert_eq!(self.leases(server).await, json!([["a", 1]]));
     }
+}
+
+pub fn profile() -> ServerProfile {
+    ServerProfile { version: tidewell_protocol::serving::VERSION.into(), ..Default::default() }
 }
 
 fn plain_heartbeat(server: &Server) -> Value {

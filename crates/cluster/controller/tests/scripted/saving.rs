@@ -6,7 +6,6 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_controller::RunError;
 use tidewell_protocol::control::{ATTACH_PATH, REGISTER_PATH};
-use tidewell_protocol::http::ServerProfile;
 use tokio::time::timeout;
 
 use super::rig::{CLUSTER, Rig, TIMELESS};
@@ -79,7 +78,7 @@ async fn a_wave_of_registrations_is_taken_in_during_one_save_and_a_repeat_waits_
         let run = json!({
             "cluster": CLUSTER, "store": "s3://bucket", "server": id, "boot": 2, "attempt": 1,
             "address": "wire:1", "url": server.url, "holding": [], "receipts": [],
-            "generation_floor": 0, "profile": ServerProfile::default(),
+            "generation_floor": 0, "profile": super::rig::profile(),
         });
         rig.start("POST", REGISTER_PATH, run)
     };

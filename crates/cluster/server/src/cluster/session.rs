@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewell_net::HttpError;
 use tidewell_protocol::control::{
     Admission, Attach, DutyOrder, HEARTBEAT_PERIOD, REGISTER_PATH, REPLACED_STATUS, Register,
-    Session,
+    Session, check_peer_version,
 };
 use tidewell_types::{Generation, SERVING_LEASE};
 use tokio::time::{Instant, sleep_until};
@@ -83,7 +83,7 @@ impl ClusterLink {
             // After each failure the next controller is asked.
             let all_refuse = refusals_in_a_row >= self.controllers.peers.urls().len();
             match answer {
-                Ok(Admission::Admitted { session, attach, servers }) => {
+                Ok(Admission::Admitted { session, attach, servers, .. }) => {
                     self.server.host.pace_attaches_among(servers);
                     let heartbeats = Heartbeats::begin(self, session, health.reports());
                     self.enter(session, attach);
@@ -132,7 +132,14 @@ impl ClusterLink {
             holding: host.leave_session(),
             receipts: host.receipts().all(),
         };
-        self.controllers.ask_leader(REGISTER_PATH, &request, REGISTER_LIMIT).await
+        let admission =
+            self.controllers.ask_leader(REGISTER_PATH, &request, REGISTER_LIMIT).await?;
+        if let Admission::Admitted { version, .. } = &admission
+            && let Err(why) = check_peer_version("the controller", version)
+        {
+            return Ok(Admission::Refused { why });
+        }
+        Ok(admission)
     }
 
     fn enter(&self, session: Session, orders: Vec<Attach>) {
