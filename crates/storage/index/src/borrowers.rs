@@ -12,6 +12,7 @@
 //! The walk needs no receipts. A head that has gone back either looks pending, or names every foreign
 //! layer that the lost indexes named, and so all that they can have lent on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -196,16 +197,21 @@ impl Indexes<'_> {
 }
 
 impl Header {
-    /// Whether a commit can list `borrower`. The branches of the name's other tenants do not count.
+    /// Whether a commit can list `borrower`. The branches of the name's other tenants do not count, and
+    /// neither do the earlier states of a branch.
     pub fn can_lend_to(&self, borrower: &Borrower) -> bool {
         !self.lacks_room_for(borrower) || self.displaced_by(borrower).is_some()
     }
 
-    /// The branch of another tenant of the name that leaves a full list, so that `borrower` fits.
-    /// Its key stands for it from then on (rule B7).
+    /// What leaves a full list, so that `borrower` fits: a branch of another tenant of the name, or else one
+    /// whose name has borrowed again, as in a reset. Its key stands for it from then on (rule B7).
     pub(crate) fn displaced_by(&self, borrower: &Borrower) -> Option<&Borrower> {
+        if !self.lacks_room_for(borrower) {
+            return None;
+        }
+        let mut later_names = BTreeSet::from([&borrower.child.tenant]);
         let other = self.borrowers.iter().find(|it| it.lender != borrower.lender);
-        other.filter(|_| self.lacks_room_for(borrower))
+        other.or_else(|| self.borrowers.iter().rfind(|it| !later_names.insert(&it.child.tenant)))
     }
 
     fn lacks_room_for(&self, borrower: &Borrower) -> bool {

@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use tidewell_index::testing::{Kind, TestBucket, take_over};
 use tidewell_index::{
-    AttachOptions, Attached, Borrower, ChangeError, Committer, DEFAULT_GRACE, Edit, MOST_BORROWERS,
-    Rewind, ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
+    AttachOptions, Attached, Borrower, ChangeError, CommitError, Committer, DEFAULT_GRACE, Edit,
+    MOST_BORROWERS, Rewind, ScrubOptions, TenantChange, attach, check_restorable, keys, scrub,
+    write_borrower_key,
 };
 use tidewell_layer::Namespace;
 use tidewell_types::{
@@ -468,9 +469,7 @@ async fn each_tenant_of_a_name_can_have_the_most_branches() {
     former.flush(1).await;
     // Loans whose branches are never made fill the list just as well.
     let lend_to = async |parent: &mut Owner, number: usize| {
-        let child = Arc::new(Namespace { tenant: name("x"), created: Generation(number as u64) });
-        let borrower = Borrower { lender: parent.committer.index().namespace().clone(), child };
-        parent.commit(Edit { lend: Some(Box::new(borrower)), ..Edit::default() }).await.map(drop)
+        lend_in_vain(parent, &format!("x-{number}"), 1).await
     };
     branch(&bucket, &mut former, "old", 10).await;
     for number in 1..MOST_BORROWERS {
@@ -485,14 +484,48 @@ async fn each_tenant_of_a_name_can_have_the_most_branches() {
         lend_to(&mut next, number).await.unwrap();
     }
     lend_to(&mut next, MOST_BORROWERS).await.unwrap_err();
-    let settled = Generation(2 * MOST_BORROWERS as u64);
-    attach(&bucket.store(), &name("x"), settled, AttachOptions::default()).await.unwrap();
+    for child in (0..MOST_BORROWERS).map(|number| name(&format!("x-{number}"))) {
+        attach(&bucket.store(), &child, Generation(2), AttachOptions::default()).await.unwrap();
+    }
     for _ in 0..2 {
         assert_eq!(sweep(&next.committer).await, 0);
         next.commit(Edit::default()).await.unwrap();
     }
     sweep(&change(&bucket, "t", PURGE).await.committer).await;
     assert_whole(&bucket);
+}
+
+/// Lists a borrower that is never made.
+async fn lend_in_vain(parent: &mut Owner, child: &str, generation: u64) -> Result<(), CommitError> {
+    let child = Arc::new(Namespace { tenant: name(child), created: Generation(generation) });
+    let borrower = Borrower { lender: parent.committer.index().namespace().clone(), child };
+    parent.commit(Edit { lend: Some(Box::new(borrower)), ..Edit::default() }).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_b7_the_earlier_loans_of_a_name_make_room_for_branches_and_keep_their_layers() {
+    let bucket = TestBucket::new(1);
+    let mut parent = Owner::attach(bucket.store(), 1).await;
+    parent.flush(1).await;
+    branch(&bucket, &mut parent, "old", 10).await;
+    for generation in 1..MOST_BORROWERS as u64 {
+        lend_in_vain(&mut parent, &format!("x-{generation}"), 1).await.unwrap();
+    }
+    lend_in_vain(&mut parent, "new", 1).await.unwrap_err();
+    // As a reset does. The branch that has the layers leaves the list.
+    lend_in_vain(&mut parent, "old", 11).await.unwrap();
+    for child in (1..MOST_BORROWERS).map(|number| name(&format!("x-{number}"))) {
+        attach(&bucket.store(), &child, Generation(2), AttachOptions::default()).await.unwrap();
+    }
+    attach(&bucket.store(), &name("old"), Generation(12), AttachOptions::default()).await.unwrap();
+    sweep(&change(&bucket, "t", PURGE).await.committer).await;
+    assert_whole(&bucket);
+
+    let mut next = Owner::attach(bucket.store(), 3).await;
+    for generation in 1..=MOST_BORROWERS as u64 {
+        lend_in_vain(&mut next, "often-reset", generation).await.unwrap();
+    }
+    lend_in_vain(&mut next, "new", 1).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
