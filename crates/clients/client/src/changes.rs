@@ -86,18 +86,23 @@ impl Client {
     ) -> Result<TenantState, Error> {
         let (lsn, unix_ms) = point.fields();
         let mut branch = Branch { parent: parent.clone(), incarnation: None, lsn, unix_ms, server };
-        // A request without a position would accept an older branch, which lacks acknowledged log.
-        if point == Point::Newest {
-            let flushed = self.tenant(parent).flush().await?;
-            (branch.incarnation, branch.lsn) =
-                (Some(flushed.incarnation), Some(flushed.durable_lsn));
+        if point != Point::Newest {
+            let options =
+                format!("&parent_incarnation={}", self.incarnation_to_branch(parent).await?);
+            return self.make_tenant_with(child, Verb::Branch, &options, &branch).await;
         }
-        let meant = match branch.incarnation {
-            Some(flushed) => flushed,
-            None => self.incarnation_to_branch(parent).await?,
-        };
-        let options = format!("&parent_incarnation={meant}");
-        self.make_tenant_with(child, Verb::Branch, &options, &branch).await
+        // Unlike a position in the body, this one moves on if the parent's horizon passes it.
+        let TenantState { incarnation, durable_lsn: end, .. } = self.tenant(parent).flush().await?;
+        branch.incarnation = Some(incarnation);
+        let options = format!("&parent_incarnation={incarnation}&parent_lsn={end}");
+        let state = self.make_tenant_with(child, Verb::Branch, &options, &branch).await?;
+        // Such a request also accepts an older branch, which lacks acknowledged WAL.
+        match state.source.as_ref().is_some_and(|it| it.lsn >= end) {
+            true => Ok(state),
+            false => Err(Error::conflict(format!(
+                "tenant {child} exists, and is not a branch of {parent} at {end}"
+            ))),
+        }
     }
 
     /// The incarnation that `parent` has now. If it has none that can be branched, this is 0, which

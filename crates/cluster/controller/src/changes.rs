@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewell_protocol::control::{CheckRestore, Obstacle};
 use tidewell_types::{Error, ErrorCode, TenantName};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::lifecycle::Lifecycle;
 use crate::lookup::{Reading, is_vacant};
@@ -65,9 +65,7 @@ impl Lifecycle {
         let Request::Restore { source, .. } = request else { return Ok(()) };
         let run = self.ledger.without_waiting(|it| it.roster().errand_run(0, Instant::now()))??;
         let check = CheckRestore { tenant: name.clone(), source: source.clone() };
-        let checking = self.while_in_touch(&run, self.servers.check_restore(&run, &check));
-        // A very large source takes longer to list. The restore itself then finds any fault.
-        timeout(self.timing.operation / 2, checking).await.unwrap_or(Ok(()))
+        self.while_in_touch(&run, self.servers.check_restore(&run, &check)).await
     }
 
     /// Waits for the end of the name's present job, if `must_end` holds for that. One that is blocked has
@@ -79,7 +77,8 @@ impl Lifecycle {
     ) -> Result<(), Error> {
         let (deadline, mut first) = (Instant::now() + self.timing.operation, None);
         let ended = self.ledger.wait_for(name, deadline, |placement| {
-            let job = placement.tenant(name).filter(|it| it.obstacle().is_none()).and_then(Tenant::job);
+            let job =
+                placement.tenant(name).filter(|it| it.obstacle().is_none()).and_then(Tenant::job);
             let job = job.filter(|it| must_end(&it.request)).map(|it| it.id);
             Ok(job.is_none_or(|id| id != *first.get_or_insert(id)).then_some(()))
         });

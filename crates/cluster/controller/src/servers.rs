@@ -147,7 +147,7 @@ impl Servers {
 
     /// The error is the server's verdict on the source, or else `unavailable`.
     pub(crate) async fn check_restore(&self, run: &Run, check: &CheckRestore) -> Result<(), Error> {
-        let request = self.post_to(run, CHECK_RESTORE_PATH).json(check).timeout(LISTING_LIMIT);
+        let request = self.post_to(run, CHECK_RESTORE_PATH).json(check);
         match self.send(run.server, request).await.map_err(Error::unavailable)? {
             Some(Outcome::Refused { code, message }) => Err(Error { code, message }),
             _ => Ok(()),

@@ -1,4 +1,4 @@
-//! A reset or a restore that begins during another is a change of its own, and no repeat of that one.
+//! A branch, a reset or a restore is right although another change overlaps it.
 
 use tidewell_emulator::{Hold, HoldId, Method};
 use tidewell_protocol::http::Point;
@@ -117,4 +117,23 @@ async fn two_branches_that_are_reset_to_each_other_do_not_wait_for_each_other() 
 async fn post(url: String, body: String) -> u16 {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     http.post(url).body(body).send().await.unwrap().status().as_u16()
+}
+
+#[tokio::test]
+async fn the_library_branches_at_the_end_although_the_horizon_passes_the_end_that_it_has_flushed() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(5).await;
+    let (parent, child) = (shop.tenant.name().clone(), "trial".parse().unwrap());
+    let attach = rig.store().hold(Hold::before(Method::Put, "index/trial/")).await.unwrap();
+    let write = async {
+        rig.store().wait_until_held(attach, 1).await.unwrap();
+        let end = shop.save(5).await.lsn;
+        shop.tenant.raise_horizon(end).await.unwrap();
+        rig.store().release(attach).await.unwrap();
+        end
+    };
+    let (made, end) =
+        tokio::join!(rig.client.branch_tenant(&parent, &child, Point::Newest, None), write);
+    assert_eq!(made.unwrap().source.unwrap().lsn, end);
 }

@@ -254,6 +254,21 @@ async fn backed_up(rig: &Rig) -> Subject {
 }
 
 #[tokio::test]
+async fn a_restore_from_a_backup_that_does_not_answer_leaves_the_tenant_alone() {
+    let rig = Rig::start(1).await;
+    let shop = backed_up(&rig).await;
+    let before = shop.state().await;
+    rig.store().hold(Hold::before(Method::List, "vault/")).await.unwrap();
+    rig.store().hold(Hold::before(Method::Get, "vault/")).await.unwrap();
+    let url = format!("{}/v1/tenants/shop/restore?version={}", rig.cluster.url(), before.version);
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let answer = http.post(url).body(format!(r#"{{"from": "{VAULT}"}}"#)).send().await.unwrap();
+    assert_eq!(answer.status(), 503);
+    let after = shop.state().await;
+    assert_eq!(after.generation, before.generation);
+}
+
+#[tokio::test]
 async fn a_backup_that_is_killed_spoils_nothing_and_its_repeat_goes_on_from_there() {
     let rig = Rig::start(1).await;
     let mut shop = backed_up(&rig).await;

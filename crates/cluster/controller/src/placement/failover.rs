@@ -51,8 +51,7 @@ impl Placement {
         let is_stuck = |it: &Tenant| !it.is_movable() || it.successor().is_some();
         for id in self.roster.leaving() {
             if self.is_written_off(id, now) && !failed.contains_key(&id) {
-                stranded
-                    .extend(self.owned_by(id).filter(|&(it, _)| is_stuck(&self.tenants[it])));
+                stranded.extend(self.owned_by(id).filter(|&(it, _)| is_stuck(&self.tenants[it])));
             }
         }
         let mut scheduler = Scheduler::among(&self.roster, self.roster.rescuers(now));

@@ -7,13 +7,19 @@ use tidewell_index::{
     Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, backup_url,
     check_restorable, find_in_backup, find_newest_undamaged, lookup, read_index_at, verify_layers,
 };
-use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
+use tidewell_protocol::control::{
+    Change, CheckRestore, Commit, ORDER_LIMIT, Outcome, RestoreSource,
+};
 use tidewell_store::Store;
 use tidewell_types::{Error, Receipt, TenantName};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Host;
 use super::outcome::refused;
 use super::slot::Slot;
+
+/// How long a backup has to give its manifest and the tenant's root. The leader waits 30 s for the check.
+const BACKUP_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Host {
     /// A failure is given as the answer to the leader's order.
@@ -78,9 +84,20 @@ impl Host {
             let header = found.map_err(|error| refused(Error::unavailable(error)))?.head;
             return header.ok().flatten().map_or(Ok(()), |it| rewind.check(&it)).map_err(refused);
         }
-        let (store, number, _) =
-            self.find_restore_source(&tenant, &source).await.map_err(refused)?;
-        let Err(error) = check_restorable(&store, &tenant, number).await else { return Ok(()) };
+        let deadline = Instant::now() + ORDER_LIMIT;
+        let found = timeout(BACKUP_PATIENCE, self.find_restore_source(&tenant, &source)).await;
+        let (store, number, _) = match (found, &source) {
+            (Ok(found), _) => found.map_err(refused)?,
+            (Err(_), RestoreSource::Backup(url)) => {
+                return Err(refused(Error::unavailable(format!(
+                    "the backup {url} does not answer"
+                ))));
+            }
+            (Err(_), _) => return Ok(()),
+        };
+        // A very large source takes longer to list. The restore itself then finds any fault.
+        let listed = timeout_at(deadline, check_restorable(&store, &tenant, number)).await;
+        let Ok(Err(error)) = listed else { return Ok(()) };
         match self.find_restore_source(&tenant, &source).await {
             // A living owner has committed since, and may have dropped what seemed to be missing.
             Ok((_, newer, _)) if newer != number => Ok(()),
