@@ -12,7 +12,7 @@ The upgrade steps say to stop every old program first, but nothing checked that.
 
 ## The fix
 
-An admission names the leader's version. A server refuses a leader that names none or one before 0.3.0, and a leader refuses such a server. A server that is starting exits with that message.
+An admission names the leader's version. A server refuses a leader that names none, which is any before 0.3.1, and a leader refuses a server from before 0.3.0. A server that is starting exits with that message.
 
 This cannot stop a cluster that consists only of old programs and still has the bucket's keys, as in
 [the purge by the first version](the-first-version-purged-a-converted-tenant.md). Nor does it stop
