@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_client::{LogWriter, Progress, Tenant, WriterOptions};
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{ErrorCode, Lsn, Mark};
+use tidewell_types::{ErrorCode, Lsn, Mark, PAGE_BYTES};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::drops::Pace;
@@ -24,7 +24,7 @@ use crate::Error;
 use crate::filesystem::{Shared, State};
 use crate::lease::Expiry;
 use crate::takeover::Fence;
-use crate::volume::Cut;
+use crate::volume::{Cut, MAX_PINNED_PAGES};
 
 /// Changes that nobody syncs are cut after this long, which is how exact a time in the past is.
 const CUT_DELAY: Duration = Duration::from_millis(100);
@@ -146,7 +146,11 @@ fn open_writer(shared: &Arc<Shared>, tenant: &Tenant, marks: Marks) -> Arc<LogWr
     shared.note_durable(marks.durable.lsn);
     let shared = shared.clone();
     let on_progress = Arc::new(move |progress: Progress| shared.note_durable(progress.durable.lsn));
-    let options = WriterOptions { on_progress: Some(on_progress), ..WriterOptions::default() };
+    let options = WriterOptions {
+        capacity_bytes: MAX_PINNED_PAGES * PAGE_BYTES,
+        budget: None,
+        on_progress: Some(on_progress),
+    };
     Arc::new(tenant.open_writer_at(marks, options))
 }
 

@@ -27,8 +27,8 @@ static ZERO_PAGE: Page = [0; PAGE_BYTES];
 const FULL_ENTRY_PAGES: usize = 512;
 /// Writes wait while the open entry has 16 MiB, which keeps it well within one append.
 const MAX_ENTRY_PAGES: usize = 4 * FULL_ENTRY_PAGES;
-/// Writes wait while 256 MiB are not durable.
-const MAX_PINNED_PAGES: usize = 32_768;
+/// Writes wait while 128 MiB are not durable. The writer may hold as much again, in encoded entries.
+pub const MAX_PINNED_PAGES: usize = 16_384;
 /// No fetch is made ahead while 32 MiB are in flight. That is 1.6 GB/s from a bucket that takes 20 ms.
 const MAX_FETCHING_PAGES: usize = 4096;
 /// From this size on, an image is better than patches: it is compressed, and ends the page's chain.

@@ -1,5 +1,6 @@
 //! Only one primary answers.
 
+use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -64,6 +65,31 @@ async fn a_replaced_primary_does_not_answer_although_its_command_is_suspended() 
     signal(old.process.id().unwrap(), Signal::CONT);
     assert_eq!(session.answer().await, None);
     old.ends(Some(1), "another primary has taken over shop").await;
+}
+
+/// A known issue: `journal/postgres-lease.md`. When a paused machine resumes, PostgreSQL may run before
+/// the watchdog does.
+#[tokio::test]
+#[should_panic(expected = "the replaced primary has answered")]
+async fn a_replaced_primary_does_not_answer_although_its_watchdog_is_late() {
+    let rig = Rig::new(Site::new(1).await);
+    let old = rig.start("shop").await;
+    let mut session = Session::open(&old).await;
+    let name = format!("tidewell-watchdog\0{}\0", old.postmaster);
+    let watchdog = fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
+        let line = fs::read(process.path().join("cmdline")).ok()?;
+        process.file_name().to_str()?.parse().ok().filter(|_| line == name.as_bytes())
+    });
+    let paused = [watchdog.unwrap(), old.process.id().unwrap()];
+    paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    // The watchdog may have suspended PostgreSQL for a moment.
+    signal(session.backend, Signal::CONT);
+    rig.start("shop").await.stop().await;
+    session.ask("SELECT pg_backend_pid()").await;
+    let answer = timeout(Duration::from_secs(30), session.answer()).await;
+    paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    old.ends(Some(1), "another primary has taken over shop").await;
+    assert!(!matches!(answer, Ok(Some(_))), "the replaced primary has answered");
 }
 
 #[tokio::test]

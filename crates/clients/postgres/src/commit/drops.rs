@@ -18,7 +18,8 @@ use crate::filesystem::POLL_INTERVAL;
 use crate::tree::{DROP_BATCH_BLOCKS, Garbage, Tree};
 use crate::volume::Cut;
 
-/// The longest that commits wait behind a drop. One of full size takes about 0.1 s.
+/// The longest that commits wait behind a drop, unless a third of the patience is less. One of full
+/// size takes about 0.1 s.
 const DROP_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a drop, commits have the WAL to themselves for this many times as long as it took.
 const REST_FACTOR: u32 = 4;
@@ -81,12 +82,13 @@ impl Committer {
         let before = self.writer().progress();
         self.append(drop).await?;
         let dropped = self.writer().progress().appended;
-        let outcome = timeout(DROP_TIMEOUT, self.writer().flush()).await;
+        let longest = DROP_TIMEOUT.min(self.shared.patience / 3);
+        let outcome = timeout(longest, self.writer().flush()).await;
         let refusal = match outcome {
             Ok(Ok(_)) => return Ok(None),
             Ok(Err(error)) if is_final(&error) => return Err(self.verdict(error)),
             Ok(Err(error)) => error,
-            Err(_) => Refusal::unavailable(format!("their drop has taken over {DROP_TIMEOUT:?}")),
+            Err(_) => Refusal::unavailable(format!("their drop has taken over {longest:?}")),
         };
         // The tenant may have taken the drop a moment ago.
         if self.writer().progress().durable == dropped {

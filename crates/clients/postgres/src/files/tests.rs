@@ -180,7 +180,7 @@ fn writes_wait_while_too_much_is_not_durable() {
         assert!(matches!(files.write(ino, offset, b"x"), Err(Blocked::NoRoom)));
         cuts = files.cut().lsn.0;
     }
-    assert_eq!(files.tree.node(ino).unwrap().record.valid_blocks * BLOCK_BYTES, 256 << 20);
+    assert_eq!(files.tree.node(ino).unwrap().record.valid_blocks * BLOCK_BYTES, 128 << 20);
     files.volume.note_durable(Lsn(cuts));
     assert!(files.volume.has_room());
 }
