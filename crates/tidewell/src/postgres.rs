@@ -172,17 +172,22 @@ async fn check_stored(
     client: &Client,
     options: &Options,
 ) -> Result<bool> {
-    let check = async || {
+    at_newest_state(async || {
         let files = open_past(client, options, Point::Newest).await?;
         preflight::rehearse(supervisor, &files).await?;
         collation::check(supervisor, &files).await
-    };
-    // A tenant that keeps no history may leave that state behind meanwhile.
-    let is_overtaken = |why: &anyhow::Error| matches!(why.downcast_ref(), Some(Error::Refused(it)) if it.code == ErrorCode::BelowHorizon);
+    })
+    .await
+}
+
+/// Repeats a look at the newest state if the horizon passes it meanwhile, as it may in a tenant that
+/// keeps no history.
+async fn at_newest_state<T>(look: impl AsyncFn() -> Result<T>) -> Result<T> {
     loop {
-        match check().await {
-            Err(why) if is_overtaken(&why) => {}
-            outcome => return outcome,
+        let outcome = look().await;
+        match outcome.as_ref().err().and_then(|why| why.downcast_ref()) {
+            Some(Error::Refused(why)) if why.code == ErrorCode::BelowHorizon => {}
+            _ => return outcome,
         }
     }
 }
@@ -209,10 +214,11 @@ async fn open_past(client: &Client, options: &Options, point: Point) -> Result<F
 /// Returns `None` if there is no such tenant, or it has no database yet.
 async fn newest_label(client: &Client, name: &TenantName) -> Result<Option<Label>> {
     let tenant = client.tenant(name);
-    match durable_position(&tenant, Point::Newest).await {
+    at_newest_state(async || match durable_position(&tenant, Point::Newest).await {
         Err(Error::Refused(why)) if why.code == ErrorCode::NoSuchTenant => Ok(None),
         at => Ok(read_label(&tenant, at?).await?),
-    }
+    })
+    .await
 }
 
 /// A tenant's token cannot create one, even if it exists.

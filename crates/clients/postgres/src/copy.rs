@@ -47,7 +47,9 @@ impl Source {
                 let role = parent_role.of_entry(name.as_bytes(), is_directory);
                 let refusal = match role {
                     Role::Local => continue,
-                    _ if directory == Path::new("pg_tblspc") => Some("it is a tablespace"),
+                    _ if directory == Path::new("pg_tblspc") && found.is_symlink() => {
+                        Some("it is a tablespace outside the data directory")
+                    }
                     _ if !is_directory && !metadata.is_file() => Some("it is not a regular file"),
                     _ if role.has_only_whole_pages() && size % BLOCK_BYTES != 0 => {
                         Some("it ends inside a page")

@@ -6,9 +6,10 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tidewell_postgres::FileSystem;
 
+use super::Args;
 use super::control::Control;
 use super::installation::output_of;
 use super::supervisor::{SOCKETS, Supervisor, spawn};
@@ -17,8 +18,7 @@ use super::supervisor::{SOCKETS, Supervisor, spawn};
 /// its settings and access rules, loaded its libraries and keys, and made its memory and its socket.
 const STOP_FILE: &str = "recovery.conf";
 /// A rehearsal leaves no trace, and has its complaints on standard error.
-const UNSEEN: [&str; 6] = [
-    "listen_addresses=",
+const UNSEEN: [&str; 5] = [
     "external_pid_file=/dev/null/none",
     "logging_collector=off",
     "log_destination=stderr",
@@ -35,13 +35,14 @@ pub async fn check_flags(supervisor: &Supervisor<'_>) -> Result<()> {
         Err(why) if why.kind() != ErrorKind::AddrInUse => {
             Err(why).with_context(|| format!("cannot listen at {address}"))
         }
-        Err(_) if has_server_at(supervisor.args.tenant.as_str(), address.port())? => Ok(()),
+        Err(_) if has_rival_at_port(supervisor.args)? => Ok(()),
         Err(_) => supervisor.wait_for_address().await,
     }
 }
 
 /// Whether another command on this machine serves the tenant at the port, which the fence will free.
-fn has_server_at(tenant: &str, port: u16) -> Result<bool> {
+fn has_rival_at_port(args: &Args) -> Result<bool> {
+    let Some(port) = args.listen.map(|address| address.port()) else { return Ok(false) };
     let has_socket = |mount_point: &str| {
         let mount_point = mount_point.replace("\\040", " ");
         Path::new(&mount_point).with_file_name(SOCKETS).join(format!(".s.PGSQL.{port}")).exists()
@@ -49,7 +50,7 @@ fn has_server_at(tenant: &str, port: u16) -> Result<bool> {
     let mounts = fs::read("/proc/self/mounts")?;
     Ok(String::from_utf8_lossy(&mounts).lines().any(|line| {
         matches!(Vec::from_iter(line.split(' '))[..], [name, mount_point, "fuse.tidewell", ..]
-            if name == tenant && has_socket(mount_point))
+            if name == args.tenant.as_str() && has_socket(mount_point))
     }))
 }
 
@@ -59,9 +60,13 @@ pub async fn rehearse(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result
     if !Control::read(files).await?.may_be_running() {
         return Ok(());
     }
+    let has_file = files.read_file(STOP_FILE).await?.is_some();
+    ensure!(!has_file, "PostgreSQL does not start while its data directory has a {STOP_FILE}");
     files.append_to_file(STOP_FILE, b"").await?;
     let mount = supervisor.mount(files)?;
-    let mut command = supervisor.postgres(&[], &UNSEEN);
+    let mut settings = Vec::from(UNSEEN);
+    settings.extend(has_rival_at_port(supervisor.args)?.then_some("listen_addresses="));
+    let mut command = supervisor.postgres(&[], &settings);
     let postmaster = spawn(command.stdout(Stdio::null()).stderr(Stdio::piped()))?;
     let log = tokio::select! {
         biased;

@@ -13,8 +13,8 @@ async fn no_two_copies_of_one_state_share_a_timeline_even_in_another_cluster() {
         CREATE TABLESPACE cold LOCATION ''
         CREATE TABLE orders TABLESPACE cold AS SELECT 'tea' AS item";
     let copy = rig.scratch.path().join("copy").display().to_string();
-    rig.shell().text(&format!("postgres shop --export {copy}")).await;
     postgres.sql(set_up).await;
+    rig.shell().text(&format!("postgres shop --export {copy}")).await;
     let (lsn, mut timelines) = (rig.durable_lsn("shop").await, BTreeSet::from([1]));
     postgres.stop().await;
     let restore = "restore shop";
@@ -30,6 +30,7 @@ async fn no_two_copies_of_one_state_share_a_timeline_even_in_another_cluster() {
     // It has the original's name and incarnation there.
     elsewhere.shell().text(&format!("postgres shop --import {copy}")).await;
     let postgres = elsewhere.start("shop").await;
+    assert_eq!(postgres.sql("TABLE orders").await, "tea");
     assert!(timelines.insert(postgres.timeline().await));
     postgres.stop().await;
 }

@@ -172,7 +172,9 @@ impl Postgres {
         // Each of PostgreSQL's processes keeps the log open.
         timeout(FOR_EVER, self.collector).await.unwrap().unwrap();
         eventually("the postmaster ends", async || has_ended(self.postmaster)).await;
-        let directory = self.data.ancestors().nth(2).unwrap();
+        let is_own =
+            |it: &&Path| it.file_name().unwrap().as_encoded_bytes().starts_with(b"tidewell-");
+        let directory = self.data.ancestors().find(is_own).unwrap();
         eventually("the mount ends", async || !is_mounted(directory)).await;
         eventually("its directory is removed", async || !directory.exists()).await;
         assert_eq!(status.code(), code);

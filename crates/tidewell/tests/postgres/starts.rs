@@ -21,6 +21,10 @@ async fn a_start_that_would_fail_spares_the_primary_and_a_stored_mistake_can_be_
     ] {
         rig.refuses(&format!("shop {flags}"), complaint).await;
     }
+    let obsolete = postgres.data.join("recovery.conf");
+    File::create(&obsolete).unwrap().sync_all().unwrap();
+    rig.refuses("shop", "recovery.conf").await;
+    fs::remove_file(obsolete).unwrap();
     let mut overrides = String::new();
     for (name, setting, complaint) in [
         ("pg_hba.conf", "hba_file", "could not load"),
