@@ -20,8 +20,8 @@ async fn postgres_has_its_users_groups_and_none_of_the_commands_keys() {
         let copy = format!("COPY lines FROM PROGRAM '{program}'");
         postgres.sql(&format!("CREATE TEMP TABLE lines (line text)\n{copy}\nTABLE lines")).await
     };
-    let variables = run("env").await;
-    assert!(variables.contains("TMPDIR="), "{variables}");
+    let variables = run("env | cut -d= -f1").await;
+    assert!(variables.contains("TMPDIR"), "{variables}");
     for secret in ["AWS_", "TIDEWELL_", "ANOTHER_SECRET"] {
         assert!(!variables.contains(secret), "{variables}");
     }

@@ -23,10 +23,11 @@ async fn wal_without_images_is_replayed_over_a_brin_index_that_has_been_dropped(
     let changes = "CREATE TABLE dropped (at int); CREATE INDEX ON dropped USING brin (at)
         CHECKPOINT
         CREATE TABLE kept (at int); CREATE INDEX ON kept USING brin (at) WITH (pages_per_range = 1)
-        INSERT INTO dropped SELECT generate_series(1, 40000)
+        INSERT INTO dropped SELECT generate_series(1, 70000)
         INSERT INTO kept SELECT generate_series(1, 100000)
         VACUUM dropped, kept
-        DROP TABLE dropped";
+        DROP TABLE dropped
+        CREATE TABLE commit_after_the_truncation ()";
     postgres.sql(changes).await;
     postgres.kill().await;
     for arguments in ["shop --at now", "shop"] {

@@ -67,3 +67,24 @@ async fn a_standby_whose_replay_keeps_failing_ends_and_one_without_reads_is_anno
     assert!(standby.wait().await.unwrap().success());
     primary.stop().await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "a start that fails in its recovery has fenced the primary")]
+async fn a_start_that_would_fail_in_its_recovery_spares_the_primary() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop -c max_prepared_transactions=1").await;
+    postgres.sql("BEGIN; CREATE TABLE orders (); PREPARE TRANSACTION 'open'").await;
+    rig.refuses("shop", "maximum number of prepared transactions").await;
+    let commit = postgres.try_sql("COMMIT PREPARED 'open'").await;
+    commit.expect("a start that fails in its recovery has fenced the primary");
+}
+
+#[tokio::test]
+#[should_panic(expected = "no line starts with \"ready \"")]
+async fn a_syntax_error_in_the_file_of_alter_system_can_be_overridden() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop").await;
+    fs::write(postgres.data.join("postgresql.auto.conf"), "work_mem = 64 MB\n").unwrap();
+    postgres.stop().await;
+    rig.start("shop -c config_file=/dev/null").await.stop().await;
+}

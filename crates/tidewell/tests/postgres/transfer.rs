@@ -109,7 +109,10 @@ async fn an_export_and_a_first_start_that_are_stopped_leave_nothing() {
     let names = || fs::read_dir(scratch).unwrap().count();
     let store = Control::new(&rig.site.cluster.url_of(Node::Emulator)).unwrap();
     let mut first = shell.spawn("postgres other");
-    let is_new = |entry: fs::DirEntry| entry.path().join("new").exists();
+    // On a busy machine, the test may look only once the server runs.
+    let is_new = |entry: fs::DirEntry| {
+        ["new", "socket/.s.PGSQL.5432"].iter().any(|name| entry.path().join(name).exists())
+    };
     eventually("initdb", async || fs::read_dir(scratch).unwrap().flatten().any(is_new)).await;
     signal(first.id().unwrap(), Signal::TERM);
     first.wait().await.unwrap();
