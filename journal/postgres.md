@@ -23,7 +23,7 @@ None of the last three was built.
 ## The invariants
 
 1. Every entry is a cut through all files, so each LSN is a state that `kill -9` could have left.
-2. No cut falls inside a relation's page, which makes `full_page_writes=off` safe.
+2. No cut falls inside a relation's page. That was thought to make `full_page_writes=off` safe, [which it does not](postgres-page-images.md).
 3. A sync waits for the bucket only if an outsider may hear of it.
 4. A written page stays in memory until it is durable, and fetches name the mount's own durable LSN.
 5. A primary first makes an entry with a random name durable.

@@ -1,0 +1,31 @@
+# A failing start fenced the primary
+
+A model that tried the product as a new user, and a design review by a model, found this.
+
+## How it showed
+
+A typo in the stored `postgresql.conf` or `pg_hba.conf`, a misspelt library, `wal_level=minimal` or a busy port let a
+start fence the primary, and then fail. After the first, no start worked again, since the file can be edited only while
+PostgreSQL runs.
+
+## The cause
+
+The check before the fence was `postgres -C` on an empty directory.
+
+## The fix
+
+If a server may be running, the command starts a real postmaster on a private mount of the newest state. A
+`recovery.conf` there makes it stop just before its recovery, when it has read its settings and rules, loaded its
+libraries and keys, and made its memory and sockets. A busy port is refused unless a server of this tenant on this
+machine has it. `-c config_file` now stands in for the stored file.
+
+Rehearsing the recovery too would double the time of every failover, so a start that fails only there still fences. A
+syntax error that was written into `postgresql.auto.conf` by hand is found in time, but only an export and an import can
+override it.
+
+The test is `a_start_that_would_fail_spares_the_primary_and_a_stored_mistake_can_be_overridden`.
+
+## The cost
+
+A takeover or a start after a crash takes about 0.15 s longer, and any other about 0.04 s, on a busy machine. The
+rehearsal needs its shared memory while the old server still has its own.
