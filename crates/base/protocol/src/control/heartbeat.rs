@@ -10,7 +10,6 @@ use tidewell_types::{
 
 use super::Attach;
 use crate::http::{ServerProfile, ServerStatus};
-use crate::serving::VERSION;
 
 /// On the leader: takes [`Starting`], and answers `null`.
 pub const STARTING_PATH: &str = "/v1/internal/starting";
@@ -40,7 +39,8 @@ pub fn check_peer_version(peer: &str, version: &str) -> Result<(), String> {
         return Ok(());
     }
     let version = if version.is_empty() { "of an earlier version" } else { version };
-    Err(format!("{peer} runs Tidewell {version}, which cannot work with {VERSION}; upgrade it"))
+    let own = env!("CARGO_PKG_VERSION");
+    Err(format!("{peer} runs Tidewell {version}, which cannot work with {own}; upgrade it"))
 }
 
 /// Names one registration of one run with one leader, which chooses the number at random.
