@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent test, by a model, loaded a table while the store was slow. The command grew far beyond the 256 MiB
+An independent test, by a model, loaded a table while the store was slow. The command grew by 497 MiB, and not by the 256 MiB
 that the manual allows beside the cache.
 
 ## The cause
@@ -11,7 +11,7 @@ Each page is kept twice until it is durable: for reads, and in an encoded entry 
 
 ## The fix
 
-Each has 128 MiB.
+Each has 128 MiB. The same load now makes the command grow by 238 MiB.
 
 ## The test
 
@@ -19,4 +19,5 @@ Each has 128 MiB.
 
 ## What it cost
 
-During a failover or on a slow store, a bulk load has to wait after half as many pages.
+During a failover or on a slow store, a bulk load has to wait after half as many pages. The load above, on a store of 1 s,
+took about 100 s before and over 200 s after, in debug builds on a very busy machine and with other changes between them.
