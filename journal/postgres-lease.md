@@ -66,7 +66,10 @@ These are single runs of debug builds, with a store of 20 ms, at a load average 
 | 100 commits of one client | 3.6 s | 3.8 s |
 
 The first start after a restore, a reset or the reuse of a name waits too. A clean stop makes one more PUT.
-Reads of cached data now pause while the command cannot reach its server or its token has expired.
+Reads of cached data now pause while the command cannot reach its server or its token has expired. An independent
+test, by a model, showed that PostgreSQL's timers run on during that pause: an outage of 10 s ended a busy connection
+whose `idle_in_transaction_session_timeout` was 5 s. Those timeouts are off by default, apart from the ones for
+authentication and replication.
 
 On that machine, with 685 processes, PostgreSQL was suspended 1.82 to 1.95 s after its command, in eight
 tries. So the successor's extra second was hardly used.
