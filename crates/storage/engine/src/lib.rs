@@ -31,7 +31,7 @@ pub use read::prefetch::{ExpectedRead, PAGES_AT_ONCE, READS_AT_ONCE};
 pub use read::{Contribution, Trace};
 pub use shared::config::Config;
 pub use shared::memory_split::Fit;
-pub use shared::receipts::Receipts;
+pub use shared::receipts::{NoteNews, Receipts};
 pub use slow_reads::SLOW_READ;
 pub use state::layer_report::{LayerList, LayerReport};
 pub use state::reader::Progress;

@@ -1,10 +1,13 @@
 //! The file in which a server's directory keeps its receipts for the next run (rule 13).
 //!
-//! The note is a hint, for a cluster that has lost its records. Nothing waits for it to be written,
-//! and a start waits only briefly for it to be read. A note that is missing, damaged or of
-//! another cluster counts as empty. `docs/formats.md` has its bytes.
+//! The note shows a lost index if the records lack its receipt. Each new receipt is appended at once,
+//! since a commit waits for that while the leader is silent. Nothing is synced, and a start waits only
+//! briefly for the note to be read. A note that is missing, damaged or of another cluster counts as
+//! empty. `docs/formats.md` has its bytes.
 
-use std::fs;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +23,9 @@ use crate::cache_directory::{Lock, Locker};
 use crate::server::Server;
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
-const WRITE_PERIOD: Duration = Duration::from_secs(1);
+const AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// The note is written anew once it has grown by this much, which is over 5,000 commits.
+const MOST_APPENDED_BYTES: usize = 1 << 20;
 
 /// Takes in the receipts of the last run, and keeps the note up to date until the handle is dropped.
 /// If the directory is not locked yet, or the disk is slow, the receipts come late.
@@ -71,23 +76,40 @@ async fn judge_old_note(server: &Server, note: Option<OldNote>, first_try: onesh
 
 /// A disk that hangs holds one thread.
 async fn keep_writing(server: &Arc<Server>, path: &Path, locker: &Arc<Locker>) {
-    let mut written = None;
+    let (receipts, cluster) = (server.host.receipts(), server.config.cluster_id);
+    let mut room_bytes = 0_usize;
     loop {
-        let revision = Some(server.host.receipts().revision());
-        if revision != written {
-            let (writer, locker) = (server.clone(), locker.clone());
-            let path = path.to_owned();
+        let news = receipts.note_news().await;
+        let section = encode(cluster, &news.receipts);
+        let mut section = room_bytes.checked_sub(section.len()).map(|left| (section, left));
+        room_bytes = loop {
+            let (writer, locker, path, section) =
+                (server.clone(), locker.clone(), path.to_owned(), section.take());
             let write = move || {
-                let text = encode(writer.config.cluster_id, &writer.host.receipts().all());
-                let new = path.with_extension("new");
-                locker.change(|| fs::write(&new, text).and_then(|()| fs::rename(new, path)))
+                locker.change(|| match section {
+                    Some((section, left)) => append(&path, &section).map(|()| left),
+                    None => {
+                        let whole = encode(cluster, &writer.host.receipts().all());
+                        replace(&path, &whole).map(|()| MOST_APPENDED_BYTES)
+                    }
+                })
             };
-            if let Ok(Ok(())) = server.threads.disk.spawn_blocking(write).await {
-                written = revision;
+            match server.threads.disk.spawn_blocking(write).await {
+                Ok(Ok(room_bytes)) => break room_bytes,
+                _ => sleep(AFTER_FAILURE).await,
             }
-        }
-        sleep(WRITE_PERIOD).await;
+        };
+        receipts.mark_noted(&news);
     }
+}
+
+fn append(path: &Path, section: &str) -> io::Result<()> {
+    File::options().append(true).open(path)?.write_all(section.as_bytes())
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let new = path.with_extension("new");
+    fs::write(&new, text).and_then(|()| fs::rename(new, path))
 }
 
 fn encode(cluster: ClusterId, receipts: &[(TenantName, Receipt)]) -> String {
@@ -98,11 +120,35 @@ fn encode(cluster: ClusterId, receipts: &[(TenantName, Receipt)]) -> String {
     format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()))
 }
 
-/// The receipts in the text of a server's note, if that is whole and is this cluster's.
-pub fn decode(text: &str, cluster: ClusterId) -> Option<Vec<(TenantName, Receipt)>> {
-    let (text, _) = (text.rsplit_once("crc32c "))
-        .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))?;
-    text.strip_prefix(&format!("cluster {cluster}\n"))?.lines().map(decode_line).collect()
+/// The receipts in the text of a server's note, if its first section is whole and is this cluster's.
+/// A later section replaces the receipts of its names. The note ends at the first that is not whole.
+pub fn decode(mut text: &str, cluster: ClusterId) -> Option<Vec<(TenantName, Receipt)>> {
+    let mut by_name = decode_section(&mut text, cluster)?;
+    while let Some(later) = decode_section(&mut text, cluster) {
+        by_name.extend(later);
+    }
+    let of_name =
+        |(name, all): (TenantName, Vec<_>)| all.into_iter().map(move |it| (name.clone(), it));
+    Some(by_name.into_iter().flat_map(of_name).collect())
+}
+
+/// Takes one section off the front of `text`.
+fn decode_section(
+    text: &mut &str,
+    cluster: ClusterId,
+) -> Option<BTreeMap<TenantName, Vec<Receipt>>> {
+    let mut rest = text.strip_prefix(&format!("cluster {cluster}\n"))?;
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    loop {
+        let (line, after) = rest.split_once('\n')?;
+        let Some((name, receipt)) = decode_line(line) else {
+            let sum = checksum(&text.as_bytes()[..text.len() - rest.len()]);
+            *text = after;
+            return (line == format!("crc32c {sum:08x}")).then_some(by_name);
+        };
+        by_name.entry(name).or_default().push(receipt);
+        rest = after;
+    }
 }
 
 fn decode_line(line: &str) -> Option<(TenantName, Receipt)> {
@@ -135,6 +181,21 @@ mod tests {
         assert_eq!(decode(&text, ClusterId(8)), None);
         assert_eq!(decode(&text.replace("5 17", "5 71"), CLUSTER), None);
         assert!((0..text.len()).all(|end| decode(&text[..end], CLUSTER).is_none()));
+    }
+
+    #[test]
+    fn an_appended_section_replaces_the_receipts_of_its_names_once_it_is_whole() {
+        let receipt = |name: &str, number| {
+            let (generation, nonce) = (Generation(3), Nonce(9));
+            (name.parse().unwrap(), Receipt { generation, nonce, attach_number: 5, number })
+        };
+        let first = [receipt("bank", 6), receipt("bank", 7), receipt("shop", 8)];
+        let start = encode(CLUSTER, &first);
+        let text = start.clone() + &encode(CLUSTER, &[receipt("bank", 9)]);
+        assert_eq!(decode(&text, CLUSTER).unwrap(), [receipt("bank", 9), receipt("shop", 8)]);
+        assert!(
+            (start.len()..text.len()).all(|end| decode(&text[..end], CLUSTER).unwrap() == first)
+        );
     }
 
     #[test]

@@ -6,6 +6,9 @@
 //!
 //! A receipt that only this process has would die with it, and the loss of that index would then go
 //! unnoticed. So a commit waits for the leader to have its receipt, but only while a leader answers.
+//! Otherwise it waits for the server's note to have the receipt, but only while the disk keeps up.
+
+mod unnoted;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,6 +18,9 @@ use tidewell_index::Header;
 use tidewell_types::{Generation, Receipt, TenantName};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
+
+pub use self::unnoted::NoteNews;
+use self::unnoted::Unnoted;
 
 const MOST_DEPARTED: usize = 10_000;
 /// No commit waits for a leader that has answered no heartbeat for this long.
@@ -26,6 +32,8 @@ pub struct Receipts {
     state: Mutex<State>,
     awaited: Notify,
     reported: Notify,
+    recorded: Notify,
+    noted: Notify,
 }
 
 #[derive(Default)]
@@ -40,6 +48,8 @@ struct State {
     awaited: BTreeSet<(TenantName, Receipt)>,
     /// When the leader counts as silent, unless it answers again.
     silent_from: Option<Instant>,
+    /// What the note lacks, if the server keeps one.
+    unnoted: Option<Unnoted>,
 }
 
 impl Receipts {
@@ -50,6 +60,8 @@ impl Receipts {
             ancestors.contains(old) || old.generation < header.void_below
         });
         state.insert(header.tenant(), header.receipt());
+        drop(state);
+        self.recorded.notify_waiters();
     }
 
     /// Keeps a receipt that an earlier run of this server has left in its directory.
@@ -57,6 +69,8 @@ impl Receipts {
         let mut state = self.state.lock();
         state.insert(name, receipt);
         state.departed.push_back((name.clone(), receipt.generation));
+        drop(state);
+        self.recorded.notify_waiters();
     }
 
     /// Notes that an attachment has ended.
@@ -82,11 +96,6 @@ impl Receipts {
         let state = self.state.lock();
         let names = state.by_name.iter();
         names.flat_map(|(name, all)| all.iter().map(|receipt| (name.clone(), *receipt))).collect()
-    }
-
-    /// A number that rises whenever [`Receipts::all`] gains a receipt.
-    pub fn revision(&self) -> u64 {
-        self.state.lock().revision
     }
 
     /// At most `most` of those that have not been [reported](Receipts::mark_reported). The oldest
@@ -117,23 +126,33 @@ impl Receipts {
         self.reported.notify_waiters();
     }
 
-    /// Waits until the leader has the [recorded](Receipts::record) receipt of an index, or is silent.
+    /// Waits until the [recorded](Receipts::record) receipt of an index would outlast this process, or
+    /// neither the leader nor the disk answers.
     pub(crate) async fn wait_until_reported(&self, header: &Header) {
+        let revision = self.state.lock().revision;
+        if !self.wait_for_leader(header).await {
+            self.wait_for_note(revision).await;
+        }
+    }
+
+    /// Returns whether the leader has the receipt. If not, the leader is silent.
+    async fn wait_for_leader(&self, header: &Header) -> bool {
         let receipt = (header.tenant().clone(), header.receipt());
         {
             let mut state = self.state.lock();
-            if !state.unreported.contains_key(&receipt) || state.leader_heard_until().is_none() {
-                return;
+            let is_reported = !state.unreported.contains_key(&receipt);
+            if is_reported || state.leader_heard_until().is_none() {
+                return is_reported;
             }
             state.awaited.insert(receipt.clone());
         }
         self.awaited.notify_waiters();
         // An answer to an earlier heartbeat puts the deadline off.
         loop {
-            let Some(deadline) = self.state.lock().leader_heard_until() else { return };
+            let Some(deadline) = self.state.lock().leader_heard_until() else { return false };
             let reported = self.wait_for(&self.reported, |state| !state.awaited.contains(&receipt));
             if timeout_at(deadline, reported).await.is_ok() {
-                return;
+                return true;
             }
         }
     }
@@ -168,6 +187,9 @@ impl State {
         self.by_name.entry(name.clone()).or_insert_with(|| Vec::with_capacity(1)).push(receipt);
         self.unreported.insert((name.clone(), receipt), self.revision);
         self.revision += 1;
+        if let Some(unnoted) = &mut self.unnoted {
+            unnoted.add(name);
+        }
     }
 
     fn remove(&mut self, name: &TenantName, is_dropped: impl Fn(&Receipt) -> bool) {

@@ -71,3 +71,39 @@ fn a_full_heartbeat_takes_the_oldest_receipts() {
         assert_eq!(Vec::from_iter(taken.iter().map(|it| it.0.to_string())), ["z"]);
     });
 }
+
+#[test]
+fn without_a_leader_a_commit_is_reported_only_once_the_note_has_its_receipt() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = server.create_leased("a").await;
+        let receipts = server.host.receipts();
+        receipts.mark_noted(&receipts.note_news().await);
+        checked.touch(0..4).await;
+        let disk = async {
+            let news = receipts.note_news().await;
+            assert_eq!(news.receipts, receipts.all());
+            sleep(MOMENT).await;
+            assert_ne!(checked.tenant.progress().durable, checked.end());
+            receipts.mark_noted(&news);
+            Instant::now()
+        };
+        let ((), written) = tokio::join!(checked.flush(), disk);
+        assert_eq!(written.elapsed(), Duration::ZERO);
+    });
+}
+
+#[test]
+fn a_disk_that_hangs_while_the_leader_is_silent_delays_commits_once_and_briefly() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = server.create_leased("a").await;
+        let receipts = server.host.receipts();
+        receipts.mark_noted(&receipts.note_news().await);
+        for limit in [SECOND / 3, MOMENT] {
+            checked.touch(0..4).await;
+            timeout(limit, checked.flush()).await.unwrap();
+            drop(receipts.note_news().await);
+        }
+    });
+}
