@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_index::{Edit, SweepError, Swept};
+use tidewell_index::{Edit, Header, SweepError, Swept};
 use tidewell_types::Error;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -21,9 +21,24 @@ const AFTER_WRITING: Duration = Duration::from_secs(12 * 60 * 60);
 /// A commit leaves to the sweep whatever a retired index or a branch might name, which can be much.
 pub const WHILE_SHARED: Duration = Duration::from_secs(30 * 60);
 
+/// Whether an earlier attachment began the tenant, so soon after the name's last one had gone that the
+/// purge of that one may be unfinished. It then cannot wait for this attachment's first sweep.
+fn may_have_cut_a_purge_short(attachment: &Attachment) -> bool {
+    let view = attachment.reader.view.load();
+    let Header { succession, incarnation, generation, .. } = view.index.header();
+    let age_ms = attachment.context.store.unix_ms().saturating_sub(succession.named_unix_ms);
+    succession.tokens_from_unix_ms > 0
+        && incarnation.0 < generation.0
+        && Duration::from_millis(age_ms) < 2 * AFTER_ATTACH
+}
+
 /// A standing job.
 pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error> {
     let has_predecessors = attachment.reader.view.load().index.header().receipt().attach_number > 1;
+    if may_have_cut_a_purge_short(&attachment) {
+        // The next sweep meets any failure again, and reports it.
+        _ = Box::pin(attachment.writer.sweeper.purge()).await;
+    }
     if has_predecessors {
         sleep(stretched(&attachment, AFTER_ATTACH)).await;
         Box::pin(sweep_until_done(&attachment)).await;

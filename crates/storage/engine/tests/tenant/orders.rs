@@ -170,6 +170,25 @@ fn a_purge_that_a_creation_cuts_short_is_finished_by_the_new_tenant() {
 }
 
 #[test]
+fn a_purge_that_the_new_tenants_next_attach_cuts_short_is_finished_too() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut old = server.create_leased("a").await;
+        old.touch(0..4).await;
+        old.flush().await;
+        let inline = server.bucket.head_key(&"a".parse().unwrap());
+        server.attach("a", 2, Purpose::Remove).await;
+        server.commit("a", 2, PURGE).await;
+        Checked::create_in(&server, "a", Generation(3)).await;
+        let _moved =
+            server.host.attach_alone("a".parse().unwrap(), Generation(4), None).await.unwrap();
+        assert!(server.bucket.object(&inline).is_some());
+        sleep(5 * MINUTE).await;
+        assert!(server.bucket.object(&inline).is_none());
+    });
+}
+
+#[test]
 fn a_busy_tenant_stops_purging_once_its_predecessor_is_gone() {
     simulate(async {
         let server = Server::new(Setup::manual());
