@@ -24,6 +24,9 @@ yet. The tracing is deleted.
 `a_purged_tenant_is_not_adopted_in_place_of_one_from_another_clusters_backup`, in the index's
 `tests/remote/backup/only_copy/runs.rs`.
 
+A later independent test showed the mistake with a reset, by which the adoption deleted the branch.
+`a_branch_that_was_reset_and_cannot_be_copied_is_adopted_with_its_earlier_copy` covers that.
+
 ## What it cost
 
 Nothing. It reads the same attach indexes.

@@ -66,7 +66,11 @@ pub async fn run(args: Args) -> Result<()> {
 
     let found = doing(format!("reading {url}"), read_label(&store, url)).await;
     let answer = match found {
-        Err(error @ LabelError::Unavailable(_)) => return Err(error.into()),
+        Err(
+            error @ (LabelError::Unavailable(_)
+            | LabelError::DamagedEras { .. }
+            | LabelError::LaterFormat { .. }),
+        ) => return Err(error.into()),
         _ if args.adopt => {
             let holds_leader_lock = args.lock.is_given();
             let adopt = async |storage: Option<&mut dyn Storage>| {

@@ -12,6 +12,7 @@ mod lineage;
 pub(crate) mod manifest;
 mod needed;
 mod provenance;
+mod single_flight;
 mod tenant_copy;
 mod witness;
 
@@ -34,6 +35,7 @@ use self::needed::KeptObjects;
 pub(crate) use self::provenance::{
     has_been_served, has_used_own_era, is_by_adoption, read_manifest,
 };
+use self::single_flight::SingleFlight;
 use self::tenant_copy::{Copied, Outcome, TenantCopy};
 pub use self::witness::{ConfirmedHead, Witness};
 use crate::index::Succession;
@@ -212,8 +214,13 @@ impl Backup<'_> {
         self.progress.names.store(names.len() as u64, Relaxed);
         let jobs = Vec::from_iter(names.iter().map(|name| (name, entries.get(name).copied())));
         let index_memory = &Semaphore::new(self.to.options().copy_memory_bytes as usize);
+        let flights = &SingleFlight::default();
         let copy = |(name, earlier)| async move {
-            (name, Box::pin(TenantCopy::new(self, name, earlier, kept, index_memory).run()).await)
+            (
+                name,
+                Box::pin(TenantCopy::new(self, name, earlier, kept, index_memory, flights).run())
+                    .await,
+            )
         };
         let mut copies = stream::iter(jobs).map(copy).buffer_unordered(TENANTS_IN_FLIGHT);
 

@@ -19,7 +19,7 @@ use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
 pub(crate) use self::adoption::Relabelling;
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
-pub(crate) use self::eras::{ERAS, decode_eras, encode_eras};
+pub(crate) use self::eras::{ERAS, check_record, decode_eras, encode_eras};
 pub use self::error::LabelError;
 pub(crate) use self::format::Fields;
 use crate::attach::FORCED_GENERATION_ROOM;
@@ -242,10 +242,8 @@ pub async fn init_label(
         store.delete(None, &[key_of(1)]).await;
         backup.into_label(url)?.check_url(url)?;
     }
-    // A run that was killed may have written only the label.
-    if label.eras.last_cluster() == Some(label.id) {
-        eras::record_eras(store, &label.eras).await?;
-    }
+    // A run that was killed may have written only the label, and a record may be lost later.
+    eras::repair_record(store, &label.eras).await?;
     Ok((apply_eras(store, Ok(label)).await?, is_new))
 }
 

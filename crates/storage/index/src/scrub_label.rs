@@ -3,8 +3,9 @@
 use tidewell_store::Store;
 
 use crate::backup::{BackupError, has_been_served, has_used_own_era};
+use crate::errors::Corruption;
 use crate::keys;
-use crate::label::{ERAS, LABELS, LabelError, has_keys, read_label};
+use crate::label::{ERAS, LABELS, Label, LabelError, check_record, has_keys, read_label};
 use crate::lost_era::check_eras;
 use crate::recorded::Recorded;
 use crate::scrub::{Finding, ScrubOptions, ScrubReport, scrub, scrub_backup};
@@ -35,13 +36,25 @@ pub async fn scrub_with_label(
         true => scrub_backup(store, url, options, progress).await?,
         false => scrub(store, options, progress).await?,
     };
+    if let Ok(Label { is_backup: false, eras, .. }) = &label {
+        match check_record(store, eras).await {
+            Ok(damage) => report.damaged.extend(damage.map(|Corruption { key, why }| Finding {
+                key,
+                why: format!("{why}; `tidewell init` writes it again from the label"),
+            })),
+            Err(why) => {
+                report.unchecked.push(Finding { key: ERAS.to_owned(), why: why.to_string() })
+            }
+        }
+    }
     match check_eras(store, url, &Recorded::default(), options.tenant.as_ref()).await {
         Err(why @ LabelError::LostEra { .. }) => {
             report.damaged.push(Finding { key: ERAS.to_owned(), why: why.to_string() });
-            report.damaged.sort();
         }
         checked => checked?,
     }
+    report.damaged.sort();
+    report.unchecked.sort();
     let (findings, why) = match label {
         Ok(label) if label.is_backup == is_backup => return Ok(report),
         Ok(_) => (

@@ -6,7 +6,7 @@ use tidewell_layer::{Layer, Stratum, checksum};
 use tidewell_store::{Found, MOST_INDEX_BYTES, Operation, ReadError, Store, Tries};
 use tidewell_types::{Generation, Malformed, Nonce, TenantName};
 use tokio::sync::OnceCell;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::manifest::{Entry, Manifest};
 use super::{BackupError, TENANTS_IN_FLIGHT};
@@ -83,6 +83,11 @@ impl<'a> Needed<'a> {
                 (&object.namespace.tenant, object.generation)
             }
         }
+    }
+
+    /// Tells this object under `key` from any other.
+    pub(super) fn identity(self, key: &str) -> u64 {
+        xxh3_64_with_seed(key.as_bytes(), self.fingerprint())
     }
 
     /// Tells apart the objects that two histories have written under one key.

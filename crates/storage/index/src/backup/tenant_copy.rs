@@ -22,6 +22,7 @@ use super::announcement::{announce, highest_of_each};
 use super::lineage::is_another_tenant;
 use super::manifest::Entry;
 use super::needed::{KeptObjects, Needed};
+use super::single_flight::SingleFlight;
 use super::{Backup, BackupError};
 use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required};
 use crate::index::{Header, Index, Root};
@@ -71,6 +72,7 @@ pub(super) struct TenantCopy<'a> {
     kept: &'a KeptObjects<'a>,
     /// One permit for each byte.
     index_memory: &'a Semaphore,
+    flights: &'a SingleFlight,
     /// The keys whose objects were checked when they were put into the backup.
     verified: HashSet<String>,
 }
@@ -82,11 +84,12 @@ impl<'a> TenantCopy<'a> {
         earlier: Option<Entry>,
         kept: &'a KeptObjects<'a>,
         index_memory: &'a Semaphore,
+        flights: &'a SingleFlight,
     ) -> Self {
         let from = Indexes { store: backup.from, tenant, tries: Tries::Many };
         let to = Indexes { store: backup.to, ..from };
         let verified = HashSet::default();
-        TenantCopy { backup, from, to, earlier, kept, index_memory, verified }
+        TenantCopy { backup, from, to, earlier, kept, index_memory, flights, verified }
     }
 
     pub(super) async fn run(mut self) -> Outcome {
@@ -224,22 +227,14 @@ impl<'a> TenantCopy<'a> {
         let (stored, earlier) = tokio::join!(biased; self.list_stored(&needs), self.earlier_keys());
         let stored = stored?;
         self.verified.extend(earlier);
-        // Each write names what it replaces, since a later run may have written the key by then.
         let ensure = async |(key, needed): &(String, Needed<'_>)| {
-            let mut condition = Condition::Absent;
-            if let Some((bytes, version)) = stored.get(key) {
-                if needed.may_have_size(*bytes)
-                    && (self.verified.contains(key) || self.is_stored(key, *needed).await)
-                {
-                    return Ok(key.clone());
-                }
-                self.kept.check_replacement(key, *needed).await?;
-                condition = Condition::Matches(version.clone());
+            let listed = stored.get(key);
+            if !(self.verified.contains(key) && listed.is_some_and(|it| needed.may_have_size(it.0)))
+            {
+                let store = Box::pin(self.store_object(key, *needed, listed));
+                self.flights.once(needed.identity(key), store).await?;
             }
-            if self.copy(key, *needed, &condition).await? || self.is_stored(key, *needed).await {
-                return Ok(key.clone());
-            }
-            Err(BackupError::from(Corruption { key: key.clone(), why: WRITTEN_MEANWHILE }))
+            Ok::<_, BackupError>(key.clone())
         };
         let mut copies = stream::iter(&needs).map(&ensure).buffer_unordered(COPIES_IN_FLIGHT);
         let mut copied = Vec::new();
@@ -254,6 +249,28 @@ impl<'a> TenantCopy<'a> {
         drop(copies);
         self.verified.extend(copied);
         Ok(lost)
+    }
+
+    /// Makes sure that the backup has an object, of which it has `listed` the size and the ETag.
+    async fn store_object(
+        &self,
+        key: &str,
+        needed: Needed<'_>,
+        listed: Option<&(u64, Version)>,
+    ) -> Result<(), BackupError> {
+        // Each write names what it replaces, since a later run may have written the key by then.
+        let mut condition = Condition::Absent;
+        if let Some((bytes, version)) = listed {
+            if needed.may_have_size(*bytes) && self.is_stored(key, needed).await {
+                return Ok(());
+            }
+            self.kept.check_replacement(key, needed).await?;
+            condition = Condition::Matches(version.clone());
+        }
+        if self.copy(key, needed, &condition).await? || self.is_stored(key, needed).await {
+            return Ok(());
+        }
+        Err(Corruption { key: key.to_owned(), why: WRITTEN_MEANWHILE }.into())
     }
 
     /// The sizes and ETags of those of the objects that the backup has.

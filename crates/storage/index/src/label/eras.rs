@@ -4,10 +4,11 @@
 //! Its number is that of its eras, so of two adoptions that follow the same era, one at most succeeds.
 //! No backup has such a key.
 
-use tidewell_store::{Era, Eras, Found, Operation, Store};
+use tidewell_store::{Era, Eras, Failure, Found, Operation, Payload, ReadError, Store};
 use tidewell_types::Malformed;
 
 use super::{Fields, LabelError, MOST_BYTES, create, newest_number, request};
+use crate::errors::{Corruption, Required};
 use crate::keys;
 
 /// What the key of every record starts with.
@@ -54,15 +55,51 @@ pub(super) async fn record_eras(store: &Store, eras: &Eras) -> Result<bool, Labe
         || read_record(store, number).await? == *eras)
 }
 
+/// Why the record of a cluster's `eras` cannot be read, if it should have one.
+pub(crate) async fn check_record(
+    store: &Store,
+    eras: &Eras,
+) -> Result<Option<Corruption>, ReadError> {
+    let number = eras.0.len() as u64;
+    if eras.last_cluster().is_none() {
+        return Ok(None);
+    }
+    Ok(find_record(store, number).await?.required(|| keys::numbered(ERAS, number)).err())
+}
+
+/// Writes the record of the `eras` in a cluster's label again, if it is missing or damaged.
+pub(super) async fn repair_record(store: &Store, eras: &Eras) -> Result<(), LabelError> {
+    let number = eras.0.len() as u64;
+    if eras.last_cluster().is_none() {
+        return Ok(());
+    }
+    let condition = match find_record(store, number).await? {
+        Found::Whole(..) => return Ok(()),
+        found => found.condition(),
+    };
+    let (key, body) =
+        (keys::numbered(ERAS, number), Payload::from(Fields::seal(&encode_eras(eras))));
+    let put = || store.bucket().put(&key, body.clone(), condition.clone());
+    match store.send(request(Operation::Put, &key), put).await {
+        Ok(_) | Err(Failure::ConditionFailed) => Ok(()),
+        Err(why) => Err(LabelError::NotWritten { key, why }),
+    }
+}
+
 async fn read_record(store: &Store, number: u64) -> Result<Eras, LabelError> {
+    let key = keys::numbered(ERAS, number);
+    match find_record(store, number).await? {
+        Found::Whole(_, eras) => Ok(eras),
+        Found::Unreadable(_, why) => Err(LabelError::DamagedEras { key, why }),
+        Found::Missing => Err(super::vanished(&key).into()),
+    }
+}
+
+async fn find_record(store: &Store, number: u64) -> Result<Found<Eras>, ReadError> {
     let key = keys::numbered(ERAS, number);
     let decode = |body: &[u8]| match decode_eras(&Fields::verify(body)?)? {
         eras if eras.0.len() as u64 == number => Ok(eras),
         _ => Err(Malformed("its number is not that of its key")),
     };
-    match store.get_decoded(request(Operation::Get, &key), MOST_BYTES, decode).await? {
-        Found::Whole(_, eras) => Ok(eras),
-        Found::Unreadable(_, why) => Err(LabelError::DamagedEras { key, why }),
-        Found::Missing => Err(super::vanished(&key).into()),
-    }
+    store.get_decoded(request(Operation::Get, &key), MOST_BYTES, decode).await
 }

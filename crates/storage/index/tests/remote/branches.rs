@@ -1,6 +1,6 @@
 //! Branches and rewinds. The bucket checks after every write that no index names a missing object.
 
-mod resets;
+pub mod resets;
 
 use std::pin::pin;
 use std::sync::Arc;

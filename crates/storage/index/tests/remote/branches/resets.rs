@@ -5,7 +5,7 @@ use tidewell_index::{Force, lookup, read_index};
 use super::*;
 use crate::owner::restore_of;
 
-async fn reset(bucket: &Arc<TestBucket>, parent: &mut Owner, child: &str) -> Owner {
+pub async fn reset(bucket: &Arc<TestBucket>, parent: &mut Owner, child: &str) -> Owner {
     let attached = attach_next(bucket, child).await;
     let TenantChange::Branch { parent, loan, .. } = lend(parent, &attached, 0).await else {
         unreachable!()

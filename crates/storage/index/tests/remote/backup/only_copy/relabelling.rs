@@ -149,3 +149,21 @@ async fn neither_a_backup_nor_an_interrupted_adoption_passes_for_a_lost_era() {
     until_caught(&stop, adopt_with(&process.store(), LIVE, LOCKED)).await;
     assert_eq!(lost_era(&bucket, &recorded).await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_finds_a_lost_or_damaged_record_of_eras_and_init_writes_it_again() {
+    for is_lost in [true, false] {
+        let bucket = adopted(&Site::new(1, 1).await.live, 2, 0).await;
+        let key = bucket.keys().into_iter().find(|key| key.starts_with("eras/")).unwrap();
+        let (record, options) = (bucket.object(&key), ScrubOptions::default());
+        if is_lost {
+            bucket.lose(&key)
+        } else {
+            bucket.plant(&key, "rotten")
+        }
+        let report = scrub_with_label(&unopened(&bucket), LIVE, &options, |_, _| {}).await.unwrap();
+        assert_eq!(Vec::from_iter(report.damaged.iter().map(|it| &it.key)), [&key]);
+        init_label(&unopened(&bucket), LIVE, None).await.unwrap();
+        assert_eq!(bucket.object(&key), record);
+    }
+}

@@ -3,6 +3,7 @@
 use tidewell_index::{ConfirmedHead, TenantChange, Witness};
 
 use super::*;
+use crate::branches::resets::reset;
 
 /// Has the next run fail to copy the tenant.
 async fn lose_a_new_layer(site: &Site, generation: u64) {
@@ -271,4 +272,31 @@ async fn a_purged_tenant_that_was_restored_from_an_older_backup_is_adopted_with_
     assert_eq!(site.back_up_to(&daily).await.unwrap().failed.len(), 1);
     adopt(&daily.store(), VAULT, None).await.unwrap();
     assert_eq!(contents_of(&daily).await, copied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_that_was_reset_and_cannot_be_copied_is_adopted_with_its_earlier_copy() {
+    let site = Site::new(1, 1).await;
+    let name: TenantName = "twig".parse().unwrap();
+    branch(&site.live, &mut *site.owner.lock().await, "twig", 20).await;
+    site.back_up().await;
+    let mut twig = reset(&site.live, &mut *site.owner.lock().await, "twig").await;
+    twig.flush(1).await;
+    site.live.lose(&twig.strata().last().unwrap().tiles()[0].layer.key());
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    assert_eq!(read_index(&site.vault.store(), &name).await.unwrap().durable().lsn.0, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_that_many_branches_share_is_copied_once() {
+    let site = Site::new(1, 5).await;
+    for child in ["a", "b", "c", "d"] {
+        branch(&site.live, &mut *site.owner.lock().await, child, 70).await;
+    }
+    site.vault.set_faults(Faults { latency: Duration::from_millis(20), ..Faults::default() });
+    let copied = site.back_up().await.copied_objects;
+    let is_copy = |key: &&String| key.starts_with(keys::OBJECTS) || key.starts_with(keys::INDEXES);
+    assert_eq!(copied, site.vault.keys().iter().filter(is_copy).count() as u64);
+    assert_eq!(site.backed_up_contents().await, site.live_contents().await);
 }
