@@ -25,6 +25,11 @@ override it.
 
 The test is `a_start_that_would_fail_spares_the_primary_and_a_stored_mistake_can_be_overridden`.
 
+A second test by a model then forgot `-c wal_level=logical` or `-c max_prepared_transactions`, which PostgreSQL checks only in
+its recovery. The command now compares those and a standby's limits with the stored state. It does rehearse the recovery if
+`max_prepared_transactions` has been lowered. That test is
+`a_start_whose_settings_are_too_low_for_the_database_spares_the_running_server`.
+
 ## The cost
 
 A takeover or a start after a crash takes about 0.15 s longer, and any other about 0.04 s, on a busy machine. The

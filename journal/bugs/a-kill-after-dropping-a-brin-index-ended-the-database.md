@@ -24,6 +24,10 @@ database with data checksums, which only an import can have, or an index outside
 The test is `wal_without_images_is_replayed_over_a_brin_index_that_has_been_dropped`, which can fail only from version
 16 on.
 
+The first version of the stand-ins stopped a standby for good, as a second test by a model found: a standby replays `DROP DATABASE`
+without a restartpoint, so their directory was gone. It is now made again. That test is
+`a_standby_replays_wal_without_images_over_a_database_that_has_been_dropped`.
+
 ## The cost
 
 Uniform updates send three times as many bytes to the tenant. A start after a crash without images reads that WAL twice.

@@ -3,6 +3,7 @@
 //! Whatever can be checked is checked before the fence, so that a start which cannot succeed leaves
 //! the running primary alone.
 
+mod capacity;
 mod collation;
 mod configuration_files;
 mod control;
@@ -33,6 +34,7 @@ use tidewell_postgres::{
 use tidewell_protocol::http::{CreateTenant, Point};
 use tidewell_types::{ErrorCode, Lsn, TenantName};
 
+use self::control::Control;
 use self::installation::{Installation, UNCHECKED};
 use self::lineage::Lineage;
 use self::settings::Setting;
@@ -174,7 +176,14 @@ async fn check_stored(
 ) -> Result<bool> {
     at_newest_state(async || {
         let files = open_past(client, options, Point::Newest).await?;
-        preflight::rehearse(supervisor, &files).await?;
+        let major_version = supervisor.installation.major_version;
+        let here = installation::label_here(&client.tenant(&options.tenant), major_version).await?;
+        // No server runs on a copy before it has been prepared, which also changes its settings.
+        let is_same = |found| Lineage::between(&found, &here) == Lineage::Same;
+        if files.label().is_some_and(is_same) && Control::read(&files).await?.may_be_running() {
+            preflight::rehearse(supervisor, &files).await?;
+            capacity::check(supervisor, &files).await?;
+        }
         collation::check(supervisor, &files).await
     })
     .await

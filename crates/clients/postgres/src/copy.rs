@@ -144,7 +144,7 @@ impl FileSystem {
         self.write_by_path(Path::new(path), None, data).await
     }
 
-    /// Writes at an offset of a file, which is created if there is none.
+    /// Writes at an offset of a file, which is created with its directories if there is none.
     pub async fn write_file_at(&self, path: &str, offset: u64, data: &[u8]) -> Result<(), Error> {
         self.write_by_path(Path::new(path), Some(offset), data).await
     }
@@ -152,9 +152,14 @@ impl FileSystem {
     async fn write_by_path(&self, path: &Path, at: Option<u64>, data: &[u8]) -> Result<(), Error> {
         let write = async {
             let (ino, size) = self.tree(|tree| {
-                let (parent, name) = locate(tree, path)?;
-                let ino =
-                    tree.find(parent, name).or_else(|_| tree.create(parent, name, false, 0o600))?;
+                let (mut ino, mut names) = (ROOT, path.iter().map(OsStr::as_bytes).peekable());
+                while let Some(name) = names.next() {
+                    let is_directory = names.peek().is_some();
+                    let mode = if is_directory { 0o700 } else { 0o600 };
+                    ino = tree
+                        .find(ino, name)
+                        .or_else(|_| tree.create(ino, name, is_directory, mode))?;
+                }
                 Ok((ino, tree.node(ino)?.size()))
             })?;
             self.write(ino, at.unwrap_or(size), data).await

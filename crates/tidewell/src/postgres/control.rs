@@ -1,7 +1,12 @@
 //! The start of `pg_control`, which PostgreSQL 15 and all later versions lay out alike.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use tidewell_postgres::FileSystem;
+
+use super::installation::output_of;
+use super::supervisor::Supervisor;
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 
@@ -20,6 +25,15 @@ const SHUT_DOWN: u32 = 1;
 const SHUT_DOWN_IN_RECOVERY: u32 = 2;
 const IN_CRASH_RECOVERY: u32 = 4;
 const IN_ARCHIVE_RECOVERY: u32 = 5;
+
+/// All fields, also those whose place depends on the version, by `pg_controldata`'s names for them.
+/// The file system must be mounted.
+pub async fn describe(supervisor: &Supervisor<'_>) -> Result<BTreeMap<String, String>> {
+    let mut command = supervisor.installation.command("pg_controldata");
+    let text = output_of(command.env("LC_ALL", "C").arg(&supervisor.data)).await?;
+    let fields = text.lines().filter_map(|line| line.split_once(':'));
+    Ok(fields.map(|(name, value)| (name.into(), value.trim().into())).collect())
+}
 
 pub struct Control(Vec<u8>);
 

@@ -57,6 +57,11 @@ pub async fn is_standby(files: &FileSystem) -> Result<bool> {
     Ok(files.read_file("standby.signal").await?.is_some())
 }
 
+pub async fn is_logical_slot(files: &FileSystem, name: &str) -> Result<bool> {
+    let state = files.read_file(&format!("pg_replslot/{name}/state")).await?.unwrap_or_default();
+    Ok(state.get(SLOT_DATABASE_BYTES).is_some_and(|database| database != [0; 4]))
+}
+
 impl Lineage {
     pub fn between(found: &Label, here: &Label) -> Lineage {
         let is_same_cluster = found.cluster.is_none() || found.cluster == here.cluster;
@@ -97,6 +102,15 @@ impl Lineage {
         Ok(())
     }
 
+    /// The start of the query in the server's URL. `ALTER DATABASE` and `ALTER ROLE` can override the
+    /// isolation level that the past is started with, but not a client's.
+    pub fn url_options(self) -> &'static str {
+        match self {
+            Lineage::Past => "options=--default_transaction_isolation%3Dread%5C%20committed&",
+            _ => "",
+        }
+    }
+
     /// Returns the settings that the postmaster needs.
     pub async fn before_each_start(self, files: &FileSystem) -> Result<Vec<&'static str>> {
         if self != Lineage::Past {
@@ -110,11 +124,9 @@ impl Lineage {
 /// A subscriber would resume at a position of the replaced state, and skip all commits before it.
 async fn remove_logical_slots(files: &FileSystem) -> Result<()> {
     for name in files.list_directory("pg_replslot")? {
-        let directory = format!("pg_replslot/{name}");
-        let state = files.read_file(&format!("{directory}/state")).await?.unwrap_or_default();
-        if state.get(SLOT_DATABASE_BYTES).is_some_and(|database| database != [0; 4]) {
+        if is_logical_slot(files, &name).await? {
             tracing::warn!("the logical slot {name} is removed, since its subscriber may be ahead");
-            files.remove_directory(&directory)?;
+            files.remove_directory(&format!("pg_replslot/{name}"))?;
         }
     }
     Ok(())

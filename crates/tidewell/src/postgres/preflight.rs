@@ -10,7 +10,6 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewell_postgres::FileSystem;
 
 use super::Args;
-use super::control::Control;
 use super::installation::output_of;
 use super::supervisor::{SOCKETS, Supervisor, spawn};
 
@@ -54,12 +53,8 @@ fn has_rival_at_port(args: &Args) -> Result<bool> {
     }))
 }
 
-/// Starts PostgreSQL as far as its recovery, if a server may be running that the fence would stop.
-/// The `files` must be of the past, since they are changed.
+/// Starts PostgreSQL as far as its recovery. The `files` must be of the past, since they are changed.
 pub async fn rehearse(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
-    if !Control::read(files).await?.may_be_running() {
-        return Ok(());
-    }
     let has_file = files.read_file(STOP_FILE).await?.is_some();
     ensure!(!has_file, "PostgreSQL does not start while its data directory has a {STOP_FILE}");
     files.append_to_file(STOP_FILE, b"").await?;

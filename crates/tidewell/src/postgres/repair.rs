@@ -6,8 +6,7 @@ use anyhow::{Context, Result};
 use tidewell_postgres::FileSystem;
 use tidewell_types::PAGE_BYTES;
 
-use super::control::Control;
-use super::installation::output_of;
+use super::control::{Control, describe};
 use super::supervisor::Supervisor;
 
 /// The tablespace whose files are in `base`.
@@ -60,11 +59,7 @@ async fn stand_in_for_brin_pages(
     control: &Control,
 ) -> Result<()> {
     let (installation, mount) = (supervisor.installation, supervisor.mount(files)?);
-    let mut describe = installation.command("pg_controldata");
-    let described = output_of(describe.env("LC_ALL", "C").arg(&supervisor.data)).await?;
-    let is_unchecked =
-        |it: &str| it.starts_with("Data page checksum version") && it.ends_with(" 0");
-    if !described.lines().any(is_unchecked) {
+    if describe(supervisor).await?.get("Data page checksum version").is_none_or(|it| it != "0") {
         // A stand-in would fail its checksum.
         return Ok(());
     }

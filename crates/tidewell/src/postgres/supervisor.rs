@@ -88,7 +88,7 @@ impl<'a> Supervisor<'a> {
             let mut postmaster = spawn(self.postgres(&[], &settings).stdout(io::stderr()))?;
             let mut ready_at = None;
             let announce = async |pid| {
-                self.announce(files, pid).await?;
+                self.announce(files, pid, lineage.url_options()).await?;
                 ready_at = Some(Instant::now());
                 Ok(())
             };
@@ -150,7 +150,7 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Waits until the postmaster takes connections, and prints how to reach it.
-    async fn announce(&self, files: &FileSystem, pid: Pid) -> Result<()> {
+    async fn announce(&self, files: &FileSystem, pid: Pid, options: &str) -> Result<()> {
         // The second is as far as a standby gets with `hot_standby=off`.
         let is_ready = |file: Vec<u8>| {
             file.starts_with(format!("{pid}\n").as_bytes())
@@ -166,7 +166,7 @@ impl<'a> Supervisor<'a> {
         };
         let host =
             String::from_iter(self.sockets.as_os_str().as_encoded_bytes().iter().map(escape));
-        let url = format!("postgresql://postgres@:{}/postgres?host={host}", self.port());
+        let url = format!("postgresql://postgres@:{}/postgres?{options}host={host}", self.port());
         tracing::info!("the data directory of {} is {}", self.args.tenant, self.data.display());
         let answer =
             serde_json::json!({"url": url, "data_directory": self.data, "pid": pid.as_raw_pid()});

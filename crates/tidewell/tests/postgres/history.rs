@@ -66,7 +66,9 @@ async fn the_past_cannot_be_promoted_into_taking_writes() {
     let rig = Rig::new(Site::new(1).await);
     let postgres = rig.start("shop -c wal_level=minimal -c max_wal_senders=0").await;
     postgres.sql("CREATE TABLE orders AS SELECT 'tea' AS item").await;
+    postgres.sql("ALTER DATABASE postgres SET default_transaction_isolation = serializable").await;
     let mut past = rig.start("shop --at now").await;
+    assert_eq!(past.sql("TABLE orders").await, "tea");
     past.try_sql("SELECT pg_promote()\nBEGIN READ WRITE; DELETE FROM orders; COMMIT")
         .await
         .unwrap_err();

@@ -39,6 +39,25 @@ async fn wal_without_images_is_replayed_over_a_brin_index_that_has_been_dropped(
 }
 
 #[tokio::test]
+async fn a_standby_replays_wal_without_images_over_a_database_that_has_been_dropped() {
+    let rig = Rig::new(Site::new(1).await);
+    let source = rig.start("shop -c full_page_writes=off -c checkpoint_timeout=1d").await;
+    let set_up = "CREATE DATABASE trial\n\\c trial
+        CREATE TABLE events AS SELECT 1 AS at; CREATE INDEX ON events USING brin (at)";
+    source.sql(set_up).await;
+    rig.make_standby("standby", &source).await;
+    let standby = rig.start("standby -c checkpoint_timeout=1d").await;
+    source.sql("\\c trial\nINSERT INTO events VALUES (2)").await;
+    source.sql("DROP DATABASE trial\nCREATE TABLE orders AS SELECT 'tea' AS item").await;
+    standby.comes_to("TABLE orders", "tea").await;
+    File::open(&standby.data).unwrap().sync_all().unwrap();
+    standby.kill().await;
+    let standby = rig.start("standby").await;
+    standby.comes_to("TABLE orders", "tea").await;
+    tokio::join!(standby.stop(), source.stop());
+}
+
+#[tokio::test]
 async fn a_branch_starts_between_a_rollbacks_truncation_and_its_record() {
     let rig = Rig::new(Site::new(1).await);
     let postgres = rig.start("shop -c full_page_writes=off -c checkpoint_timeout=1d").await;

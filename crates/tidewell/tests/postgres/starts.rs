@@ -69,14 +69,31 @@ async fn a_standby_whose_replay_keeps_failing_ends_and_one_without_reads_is_anno
 }
 
 #[tokio::test]
-#[should_panic(expected = "a start that fails in its recovery has fenced the primary")]
-async fn a_start_that_would_fail_in_its_recovery_spares_the_primary() {
+async fn a_start_whose_settings_are_too_low_for_the_database_spares_the_running_server() {
     let rig = Rig::new(Site::new(1).await);
-    let postgres = rig.start("shop -c max_prepared_transactions=1").await;
-    postgres.sql("BEGIN; CREATE TABLE orders (); PREPARE TRANSACTION 'open'").await;
-    rig.refuses("shop", "maximum number of prepared transactions").await;
-    let commit = postgres.try_sql("COMMIT PREPARED 'open'").await;
-    commit.expect("a start that fails in its recovery has fenced the primary");
+    let (logical, prepared) = ("-c wal_level=logical", "-c max_prepared_transactions=1");
+    let postgres = rig.start(&format!("shop {logical} {prepared}")).await;
+    rig.make_standby("standby", &postgres).await;
+    let standby = rig.start(&format!("standby {prepared}")).await;
+    let set_up = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')
+        BEGIN; CREATE TABLE orders (); PREPARE TRANSACTION 'open'";
+    postgres.sql(set_up).await;
+    for (arguments, complaint) in [
+        (format!("shop {logical}"), "may need max_prepared_transactions=1"),
+        (format!("shop {prepared}"), "needs a higher wal_level"),
+        (
+            format!("shop {logical} {prepared} -c max_replication_slots=0"),
+            "max_replication_slots=1",
+        ),
+        (format!("standby {prepared} -c max_connections=20"), "needs max_connections="),
+    ] {
+        rig.refuses(&arguments, complaint).await;
+    }
+    postgres.sql("COMMIT PREPARED 'open'\nCHECKPOINT").await;
+    standby.stop().await;
+    let successor = rig.start(&format!("shop {logical}")).await;
+    postgres.ends(Some(1), "another primary").await;
+    successor.stop().await;
 }
 
 #[tokio::test]
