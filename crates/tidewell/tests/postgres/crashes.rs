@@ -117,7 +117,8 @@ async fn inflict(fault: Fault, rig: &Rig, mut postgres: Postgres, load: &Load) -
             let segment = postgres.lock_file()[6].split_whitespace().last().unwrap().to_owned();
             signal(postgres.postmaster, Signal::KILL);
             postgres.ends(Some(1), "PostgreSQL has failed").await;
-            outcome(Command::new("ipcrm").args(["-m", &segment])).await.unwrap();
+            // Another PostgreSQL removes it too, if its mount gets the device number of this one.
+            _ = outcome(Command::new("ipcrm").args(["-m", &segment])).await;
         }
         Fault::FailoverThenRival => {
             restart_empty(rig, owner(rig).await).await;
