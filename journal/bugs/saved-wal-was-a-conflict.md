@@ -31,7 +31,12 @@ asks by a flush through its own mark. Any final refusal of a last part whose ear
 Looking the mark up in stored history would settle the remaining cases, but layers hold no digests, so it needs a new format.
 SQLite needs none of this, since it finds each commit's fate from the stamp in its own pages.
 
+An independent test of this fix found one refusal that had passed that function by: a further append to a writer whose unsaved WAL
+another had continued. It is judged too now.
+
 ## The tests
+
+`a_further_append_is_no_conflict_while_the_log_that_another_has_continued_is_unsaved` shows that last case.
 
 In the library's `tests/scripted/writer/`: `a_conflict_is_certain_only_if_the_append_was_refused_or_its_place_is_taken`,
 `entries_that_a_rival_has_built_on_are_durable_although_a_later_one_is_a_conflict`,

@@ -91,10 +91,10 @@ impl Guarded {
         self.sent.are_settled_by(self.buffer.progress().durable.lsn)
     }
 
-    /// What to tell of an `error` that the server's `marks` have caused. `is_absent` says whether those
-    /// show that the log has none of the writer's unsaved entries.
-    fn judge(&self, error: Error, marks: Marks, is_absent: bool) -> Error {
-        let is_lost = is_absent && self.sent.have_arrived_by(marks.durable.lsn);
+    /// What to tell of an `error`. The log is known to have none of the writer's unsaved entries at the marks
+    /// `absent_at`, if those are given.
+    fn judge(&self, error: Error, absent_at: Option<Marks>) -> Error {
+        let is_lost = absent_at.is_some_and(|marks| self.sent.have_arrived_by(marks.durable.lsn));
         if error.code != ErrorCode::Conflict || is_lost || self.is_settled() {
             return error;
         }
@@ -195,6 +195,7 @@ impl WriterState {
         self.share.account(held, buffer.held_bytes());
         self.flush_if_pressed(buffer);
         let (action_changed, has_unsent) = (buffer.next_action() != action, buffer.has_unsent());
+        let outcome = outcome.map_err(|error| guarded.judge(error, None));
         drop(guarded);
         if action_changed {
             self.action_changed.notify_waiters();
@@ -450,13 +451,13 @@ impl WriterState {
         }
         verdict.map(|()| is_news).map_err(|error| {
             let guarded = self.guarded.lock();
-            guarded.judge(error, marks, guarded.buffer.is_absent_from(marks))
+            guarded.judge(error, guarded.buffer.is_absent_from(marks).then_some(marks))
         })
     }
 
     /// The error of a writer whose `marks` show a second writer. See [`Guarded::judge`].
     pub fn overtaken(&self, marks: Marks, is_absent: bool) -> Error {
-        self.guarded.lock().judge(second_writer(marks.ingested), marks, is_absent)
+        self.guarded.lock().judge(second_writer(marks.ingested), is_absent.then_some(marks))
     }
 
     /// Notes what holds a task up, or that nothing does.

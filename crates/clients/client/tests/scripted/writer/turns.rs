@@ -58,6 +58,18 @@ async fn log_that_another_writer_has_continued_is_still_resent_after_a_crash() {
 }
 
 #[tokio::test]
+async fn a_further_append_is_no_conflict_while_the_log_that_another_has_continued_is_unsaved() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    ingest(&writer, &mut scene.server, 1).await.tell(marks(1, mark(2), EMPTY));
+    let flush = scene.server.next().await.flushes(1);
+    assert_eq!(writer.append(&entry(3)).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    flush.tell(marks(1, mark(2), mark(2)));
+    soon(writer.flush()).await.unwrap();
+    assert_eq!(writer.append(&entry(3)).await.unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[tokio::test]
 async fn a_resend_keeps_the_ends_of_the_last_32_appends_and_takes_one_round_trip() {
     let options = tidewell_client::ClientOptions { log_connections: 1, ..Default::default() };
     let mut scene = Scene::with(options).await;
