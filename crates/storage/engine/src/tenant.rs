@@ -609,6 +609,11 @@ impl Tenant {
                 if settings.expires_unix_ms.is_some() && header.source.is_none() {
                     return Err(Error::invalid("only a branch can expire"));
                 }
+                if settings.expires_unix_ms.is_some() && !header.has_room_for_deletion() {
+                    return Err(Error::conflict(
+                        "the branch keeps so many earlier states that it could not be deleted",
+                    ));
+                }
                 let now_ms = attachment.context.store.unix_ms();
                 if settings.expires_unix_ms.is_some_and(|at| at.get() <= now_ms) {
                     return Err(Error::invalid("expires_unix_ms must lie in the future"));

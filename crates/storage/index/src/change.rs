@@ -160,15 +160,25 @@ impl TenantChange {
         if let Some(expected) = expected_version.filter(|&expected| expected != version) {
             return Err(Error::conflict(format!("{tenant} has version {version}, not {expected}")));
         }
+        let kept = header.kept_states().count();
         match (self, state) {
+            (
+                Self::Restore { grace: Some(_), .. }
+                | Self::Reset { grace: Some(_), .. }
+                | Self::Rewind { to: Rewind::To(_), grace: Some(_) },
+                IndexState::Live,
+            ) if header.settings.expires_unix_ms.is_some() && kept + 1 == MOST_RETIRED => {
+                Err(Error::conflict(format!(
+                    "{tenant} already keeps {kept} earlier states, and needs the last place for its \
+                     expiry; wait until one expires, or lift the expiry"
+                )))
+            }
             (
                 Self::Delete { grace } | Self::Restore { grace, .. } | Self::Reset { grace, .. },
                 IndexState::Live,
-            ) if grace.is_some() && header.kept_states().count() >= MOST_RETIRED => {
-                Err(Error::conflict(TooManyRetired))
-            }
+            ) if grace.is_some() && kept >= MOST_RETIRED => Err(Error::conflict(TooManyRetired)),
             (Self::Rewind { to: Rewind::To(_), grace: Some(_) }, IndexState::Live)
-                if header.kept_states().count() >= MOST_RETIRED =>
+                if kept >= MOST_RETIRED =>
             {
                 Err(Error::conflict(TooManyRetired))
             }

@@ -18,8 +18,10 @@ pub(crate) const READS_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: u64 = 1 << 20;
 /// With the pauses between them, these outlast an outage of about 20 s.
 const ATTEMPTS: u32 = 16;
+/// A restore gives up sooner on a source that denies its reads, since the tenant is stopped meanwhile.
+const DENIED_ATTEMPTS_OF_A_RESTORE: u32 = 3;
 
-/// Copies `layer` to the key `name`. The copy keeps the layer's id, which seeds its checksums.
+/// Copies `layer` to the key `name`, for a restore. The copy keeps the layer's id, which seeds its checksums.
 pub(crate) async fn copy_layer(
     from: &Store,
     to: &Store,
@@ -27,7 +29,9 @@ pub(crate) async fn copy_layer(
     name: ObjectName,
 ) -> Result<Arc<Layer>, IndexError> {
     let copy = Arc::new(Layer { object: name, place: LayerPlace::default(), ..layer.clone() });
-    copy_layer_if(from, to, layer, &copy, &Condition::None).await.map(|_| copy.clone())
+    let copied =
+        store_copy(from, to, layer, &copy, &Condition::None, DENIED_ATTEMPTS_OF_A_RESTORE).await;
+    copied.map(|_| copy)
 }
 
 /// Stores the bytes of `layer` as `copy`. False means that `condition` did not hold, though that may be
@@ -39,10 +43,21 @@ pub(crate) async fn copy_layer_if(
     copy: &Arc<Layer>,
     condition: &Condition,
 ) -> Result<bool, IndexError> {
+    store_copy(from, to, layer, copy, condition, ATTEMPTS).await
+}
+
+async fn store_copy(
+    from: &Store,
+    to: &Store,
+    layer: &Layer,
+    copy: &Arc<Layer>,
+    condition: &Condition,
+    denied_attempts: u32,
+) -> Result<bool, IndexError> {
     // An upload holds one part that is being sent, and one that is being filled.
     let held_bytes = layer.bytes.min(2 * to.options().part_bytes as u64 + PIECE_BYTES);
     let _memory = to.reserve_for_copy(held_bytes).await;
-    until_settled(from, layer, || transfer(from, to, layer, copy, condition)).await
+    until_settled(from, layer, denied_attempts, || transfer(from, to, layer, copy, condition)).await
 }
 
 /// Reads `layer` as a copy would, and fails as that would, but writes nothing.
@@ -55,7 +70,7 @@ pub(crate) async fn verify_layer(from: &Store, layer: &Layer) -> Result<(), Inde
             Transfer::WrongChecksum(checksum)
         })
     };
-    until_settled(from, layer, read).await.map(drop)
+    until_settled(from, layer, ATTEMPTS, read).await.map(drop)
 }
 
 /// Repeats `attempt` until the layer has arrived whole, or is known to be damaged. Returns false if
@@ -63,6 +78,7 @@ pub(crate) async fn verify_layer(from: &Store, layer: &Layer) -> Result<(), Inde
 async fn until_settled<F: Future<Output = Result<Transfer, ReadError>>>(
     from: &Store,
     layer: &Layer,
+    denied_attempts: u32,
     attempt: impl Fn() -> F,
 ) -> Result<bool, IndexError> {
     let mut failures = 0;
@@ -79,6 +95,11 @@ async fn until_settled<F: Future<Output = Result<Transfer, ReadError>>>(
                 }
             }
             Err(ReadError::Missing { key }) => return Err(Corruption { key, why: MISSING }.into()),
+            Err(error @ ReadError::Unavailable { is_denied: true, .. })
+                if failures >= denied_attempts =>
+            {
+                return Err(error.into());
+            }
             Err(error) if failures >= ATTEMPTS => return Err(error.into()),
             Err(_) => from.pause(failures).await,
         }

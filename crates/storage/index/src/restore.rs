@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
 use tidewell_layer::{Layer, ObjectName, Stratum, Tile};
-use tidewell_store::{Found, Listed, Store, Tries};
+use tidewell_store::{Found, Listed, ReadError, Store, Tries};
 use tidewell_types::{Error, IndexState, Lsn, Malformed, TenantName};
 
 use crate::attach::Attached;
@@ -169,7 +169,7 @@ impl Attached {
             }
         }
         let copy = |(layer, name): (Arc<Layer>, ObjectName)| async move {
-            let copy = copy_layer(from, &self.store, &layer, name).await?;
+            let copy = copy_layer(from, &self.store, &layer, name).await.map_err(failed_copy)?;
             Ok::<_, ChangeError>((layer.object.clone(), copy))
         };
         let copies = futures::stream::iter(jobs).map(copy).buffer_unordered(COPIES_IN_FLIGHT);
@@ -178,6 +178,19 @@ impl Attached {
         let (map, chunks) = laid_out.map_err(CommitError::Rejected)?;
         self.indexes().write_chunks(chunks).await;
         Ok(map)
+    }
+}
+
+/// A denial is final, since each repeat of the restore would stop the tenant again.
+fn failed_copy(error: IndexError) -> ChangeError {
+    match error {
+        IndexError::Unavailable(ReadError::Unavailable { key, why, is_denied: true }) => {
+            Error::invalid(format!(
+                "{key} of the restore's source cannot be read, so nothing was changed: {why}"
+            ))
+            .into()
+        }
+        other => other.into(),
     }
 }
 

@@ -97,7 +97,7 @@ impl ScrubReport {
             IndexError::Unavailable(ReadError::Missing { key }) => {
                 self.damaged.push(finding(key, "it is missing"))
             }
-            IndexError::Unavailable(ReadError::Unavailable { key, why }) => {
+            IndexError::Unavailable(ReadError::Unavailable { key, why, .. }) => {
                 self.unchecked.push(finding(key, why))
             }
             IndexError::Corrupt(it) if it.is_damage() => self.damaged.push(finding(it.key, it.why)),

@@ -43,6 +43,8 @@ pub enum ReadError {
         key: String,
         /// The last failure.
         why: String,
+        /// Whether that was a [`Failure::Denied`], as for an object that has been archived.
+        is_denied: bool,
     },
 }
 
@@ -51,13 +53,17 @@ impl ReadError {
     pub fn new(key: &str, failure: Failure) -> Self {
         match failure {
             Failure::Missing => ReadError::Missing { key: key.to_owned() },
-            other => ReadError::unavailable(key, other),
+            other => ReadError::Unavailable {
+                key: key.to_owned(),
+                why: other.to_string(),
+                is_denied: matches!(other, Failure::Denied(_)),
+            },
         }
     }
 
     /// The error for a read of `key` that may succeed later.
     pub fn unavailable(key: &str, why: impl ToString) -> Self {
-        ReadError::Unavailable { key: key.to_owned(), why: why.to_string() }
+        ReadError::Unavailable { key: key.to_owned(), why: why.to_string(), is_denied: false }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Settings change only at the version that is expected, and retired indexes expire by a commit.
 
-use tidewell_index::{AttachOptions, TenantChange, attach};
-use tidewell_types::{ErrorCode, Generation, Retention, TenantSettings};
+use std::num::NonZeroU64;
+
+use tidewell_index::{AttachOptions, MOST_RETIRED, Rewind, TenantChange, attach};
+use tidewell_types::{ErrorCode, Generation, Lsn, Retention, TenantSettings};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
@@ -27,6 +29,35 @@ fn of_two_changes_that_expect_one_version_the_second_conflicts_even_after_a_move
         assert_eq!(refusal(late), ErrorCode::Conflict);
         assert_eq!(checked.tenant.index().settings(), settings(1));
         checked.tenant.configure(settings(2), Some(version + 1)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_branch_takes_no_expiry_while_its_deletion_would_be_refused() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (parent, name) = (Checked::create(&server, "a").await.tenant, "b".parse().unwrap());
+        let attach_in = async |generation| {
+            attach(&server.store, &name, Generation(generation), AttachOptions::default())
+                .await
+                .unwrap()
+        };
+        let (pending, last) = (attach_in(1).await, MOST_RETIRED as u64 + 1);
+        let loan = parent.lend(name.clone(), Generation(1)).await.unwrap();
+        let parent = parent.namespace().tenant.clone();
+        pending
+            .change(TenantChange::Branch { parent, loan, lsn: Lsn(0), is_at_end: true }, None)
+            .await
+            .unwrap();
+        for generation in 2..=last {
+            let rewind = TenantChange::Rewind { to: Rewind::To(Lsn(0)), grace: Some(10 * HOUR) };
+            attach_in(generation).await.change(rewind, None).await.unwrap();
+        }
+        let branch =
+            server.host.attach_alone(name.clone(), Generation(last + 1), None).await.unwrap();
+        let settings =
+            TenantSettings { expires_unix_ms: Some(NonZeroU64::MAX), ..Default::default() };
+        assert_eq!(refusal(branch.configure(settings, None).await), ErrorCode::Conflict);
     });
 }
 

@@ -276,7 +276,12 @@ impl Header {
     /// Whether the tenant's expiry has come, and a deletion would not be refused.
     pub fn is_due_for_deletion(&self, now_unix_ms: u64) -> bool {
         self.settings.expires_unix_ms.is_some_and(|at| at.get() <= now_unix_ms)
-            && self.kept_states().count() < MOST_RETIRED
+            && self.has_room_for_deletion()
+    }
+
+    /// Whether the state that a deletion keeps would fit in the list.
+    pub fn has_room_for_deletion(&self) -> bool {
+        self.kept_states().count() < MOST_RETIRED
     }
 
     /// Whether another pin fits in the list, if need be in place of the oldest.

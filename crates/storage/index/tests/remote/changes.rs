@@ -1,18 +1,19 @@
 //! Creating, deleting, undeleting and restoring tenants.
 
+use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_index::{
-    ChangeError, DEFAULT_GRACE, Edit, IndexBudget, MOST_RETIRED, TenantChange, read_index,
+    ChangeError, DEFAULT_GRACE, Edit, IndexBudget, MOST_RETIRED, Rewind, TenantChange, read_index,
     read_index_at,
 };
 use tidewell_resources::Meter;
 use tidewell_store::Priority;
-use tidewell_types::{ErrorCode, Generation, Incarnation, IndexState, TenantSettings};
-use tokio::time::sleep;
+use tidewell_types::{ErrorCode, Generation, Incarnation, IndexState, Lsn, TenantSettings};
+use tokio::time::{Instant, sleep};
 
 use crate::owner::{
     Owner, PAST_THE_DELAY, assert_tidy, attach_with, change, delete, restore_of, start_deleter,
@@ -235,6 +236,32 @@ async fn a_full_list_of_retired_indexes_refuses_all_but_a_purge() {
     assert_eq!(refusal(graceful), ErrorCode::Conflict);
     let purged = delete(&store, last + 2, None).await;
     assert_eq!(purged.index().header().retired.len(), MOST_RETIRED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_restore_takes_the_last_place_in_that_list_from_a_tenant_that_is_to_expire() {
+    let bucket = TestBucket::new(1);
+    let (store, mut owner) = (bucket.store(), Owner::attach(bucket.store(), 1).await);
+    let settings = TenantSettings { expires_unix_ms: Some(NonZeroU64::MAX), ..Default::default() };
+    owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
+    let (rewind, last) =
+        (|| TenantChange::Rewind { to: Rewind::To(Lsn(0)), grace: GRACE }, MOST_RETIRED as u64);
+    for generation in 2..=last {
+        change(&store, generation, rewind()).await.unwrap();
+    }
+    assert_eq!(refusal(change(&store, last + 1, rewind()).await), ErrorCode::Conflict);
+    delete(&store, last + 2, GRACE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_soon_refused_for_good_if_its_source_denies_the_layers() {
+    let (bucket, vault) = (TestBucket::new(1), TestBucket::new(2));
+    varied_tenant(&vault).await;
+    Owner::attach(bucket.store(), 1).await;
+    let restore = restore_of(&vault, read_index(&vault.store(), &tenant()).await.unwrap());
+    let (_archived, began) = (vault.refuse(|it| it.kind == Kind::Get), Instant::now());
+    assert_eq!(refusal(change(&bucket.store(), 2, restore).await), ErrorCode::Invalid);
+    assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
