@@ -157,12 +157,19 @@ async fn settle(user: User, plan: Plan) {
     }
 }
 
+/// Whether one delta is over a megabyte larger than twice all the others. It then counts as the first images.
+fn has_import(deltas: &[LayerInfo]) -> bool {
+    let bytes_at = |end| deltas.iter().filter(|it| it.end_lsn == end).map(|it| it.bytes).sum();
+    let largest: u64 = deltas.iter().map(|it| bytes_at(it.end_lsn)).max().unwrap_or(0);
+    largest > (1 << 20) + 2 * (deltas.iter().map(|it| it.bytes).sum::<u64>() - largest)
+}
+
 /// Nobody asks for a compaction here, so one that was stuck or had given up must go on by itself.
 async fn grow_shallow(user: User, plan: Plan) {
     let is_shallow = |layers: Vec<LayerInfo>| {
         let imaged = layers.iter().filter(|it| it.kind == "image").map(|it| it.end_lsn).max();
         let above = layers.iter().filter(|it| it.first_page.0 == 0 && Some(it.end_lsn) > imaged);
-        above.count() < if imaged.is_some() { MAX_DEPTH } else { DEPTH }
+        above.count() < if imaged.is_some() || has_import(&layers) { MAX_DEPTH } else { DEPTH }
     };
     for tenant in &plan.tenants {
         let tenant = user.client.tenant(&tenant.name);
