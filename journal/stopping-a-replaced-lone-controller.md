@@ -35,3 +35,7 @@ With a period of 5 s the wait would have been 6.9 s. A leader without records al
 ## What remains
 
 A controller that is cut off from both the bucket and its successor, which is the model's case. The library and the command line hide its owners' undurable WAL.
+
+So [the head check for `lone` routes](bugs/the-library-showed-a-replaced-owners-wal.md#a-replaced-lone-controller) stays, although it hides other clients' undurable WAL in every outage.
+The model excuses such an owner's answers, but not that the library passes them on. And by reading, the check is needed in one more case: in the seconds before it stops, the first
+controller may fail over a tenant whose server has just registered with the successor, which then goes on renewing the replaced owner.

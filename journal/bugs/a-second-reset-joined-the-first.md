@@ -28,3 +28,6 @@ Putting the parent's LSN into the request would have been shorter. But a true re
 
 A reset makes one more call to the parent's owner while the branch is stopped, and one more commit if the parent has taken WAL in that moment.
 A restore from a backup that is interrupted and started again now copies the tenant twice.
+
+On a busy machine, with a store of 20 ms, the medians of `tenant reset` in three runs were 372 to 714 ms before and 419 to 566 ms after for a parent of one page.
+For a parent of 400 pages they were 448 to 551 ms and 372 to 577 ms. The noise hides the difference.

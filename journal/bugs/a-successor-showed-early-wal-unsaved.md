@@ -27,3 +27,6 @@ and normally opens within milliseconds.
 ## The cost
 
 An append that reaches a move's target before it has opened is inserted afterwards, and not meanwhile.
+
+On a busy machine, with a store of 20 ms, the medians of `tenant migrate` in three runs were 319 to 592 ms before and 306 to 513 ms after for an idle tenant of one page.
+For one of 400 pages they were 412 to 437 ms and 287 to 513 ms. The pause of a writer was not measured.

@@ -12,7 +12,8 @@ The copy took the denial for an outage, and tried 16 times. The restore was then
 
 ## The fix
 
-A restore gives up after three denied attempts at a layer, and is `invalid`, which nobody repeats.
+A restore gives up once the download of a layer has been denied, and is `invalid`, which nobody repeats. The first version waited for three such downloads. With many layers
+the store's client took the denials for an outage, and reported only that, so a download now reports the denial that came before.
 
 Reading a byte of each layer before the tenant is stopped would spare even that stop, but would double the GETs of every restore.
 

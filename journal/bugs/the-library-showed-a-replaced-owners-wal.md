@@ -95,4 +95,5 @@ The commands that print a tenant's state skipped the checks, so their ingested L
 the backlog from an operator in every outage of the store, and to print the durable LSN instead would have said that all was saved.
 
 They now make the check afterwards, if the state has undurable WAL. If it does not pass within 5 s, those two fields are unknown, and the rest is printed. That costs
-a second request for the state, and under a lone controller a LIST. The tests in `cluster/lone_controllers.rs` run `tenant show` too.
+a second request for the state, and under a lone controller a LIST. On a busy machine, with a store of 20 ms, the medians of six runs were 89 to 266 ms before and 136 to 272 ms after.
+The tests in `cluster/lone_controllers.rs` run `tenant show` too.

@@ -31,6 +31,8 @@ const CLAIM_LEASE: Duration =
     CLAIM_CHECK_PERIOD.saturating_add(LISTING_PATIENCE).saturating_add(Duration::from_millis(500));
 /// The clocks' rates may differ by 5%.
 const TAKEOVER_WAIT: Duration = Duration::from_millis(CLAIM_LEASE.as_millis() as u64 * 106 / 100);
+/// A predecessor that has not answered is called for this much longer, in case it was only cut off.
+const LATE_CALLS: Duration = Duration::from_secs(600);
 /// After this long, another server or another try is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const CLEANUP_RETRY: Duration = Duration::from_secs(1);
@@ -137,16 +139,16 @@ impl<'a> ClaimKeeper<'a> {
 
     async fn stop_predecessors(&self) {
         let predecessors = self.predecessors.wait().await;
+        let mut all_stopped = pin!(join_all(predecessors.iter().map(|&claim| self.stop(claim))));
+        let is_confirmed = timeout(TAKEOVER_WAIT, &mut all_stopped).await.is_ok();
+        _ = self.revoker.has_no_predecessor.set(());
         if !predecessors.is_empty() {
-            let all_stopped = join_all(predecessors.iter().map(|&claim| self.stop(claim)));
-            if timeout(TAKEOVER_WAIT, all_stopped).await.is_err() {
-                tracing::warn!(
-                    "the former controller does not answer; make sure that it has stopped"
-                );
-            }
             self.revoker.withdrawn.notify_one();
         }
-        _ = self.revoker.has_no_predecessor.set(());
+        if !is_confirmed {
+            tracing::warn!("the former controller does not answer; make sure that it has stopped");
+            _ = timeout(LATE_CALLS, all_stopped).await;
+        }
     }
 
     /// Resolves once the controller that has stored a claim confirms that it has stopped.

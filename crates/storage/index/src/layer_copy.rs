@@ -18,8 +18,8 @@ pub(crate) const READS_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: u64 = 1 << 20;
 /// With the pauses between them, these outlast an outage of about 20 s.
 const ATTEMPTS: u32 = 16;
-/// A restore gives up sooner on a source that denies its reads, since the tenant is stopped meanwhile.
-const DENIED_ATTEMPTS_OF_A_RESTORE: u32 = 3;
+/// A restore keeps its tenant stopped, and each attempt has already repeated a denied request.
+const DENIED_ATTEMPTS_OF_A_RESTORE: u32 = 1;
 
 /// Copies `layer` to the key `name`, for a restore. The copy keeps the layer's id, which seeds its checksums.
 pub(crate) async fn copy_layer(

@@ -185,10 +185,7 @@ impl Attached {
 fn failed_copy(error: IndexError) -> ChangeError {
     match error {
         IndexError::Unavailable(ReadError::Unavailable { key, why, is_denied: true }) => {
-            Error::invalid(format!(
-                "{key} of the restore's source cannot be read, so nothing was changed: {why}"
-            ))
-            .into()
+            Error::invalid(format!("{key} of the restore's source cannot be read: {why}")).into()
         }
         other => other.into(),
     }

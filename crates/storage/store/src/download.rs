@@ -143,6 +143,8 @@ impl Stream {
             tries: Tries::Few,
         };
         let mut taken = BytesMut::with_capacity(bytes);
+        // Many denials look like an outage, which must not hide them from the caller.
+        let mut denial = None;
         loop {
             let ready = self.received.len().min(bytes - taken.len());
             PROCESS_MEMORY.charge(ready);
@@ -156,13 +158,15 @@ impl Stream {
                 Some(connection) => Ok(connection),
                 None => {
                     store.0.turns.wait_to_request(request.tenant, bytes as u64).await;
-                    self.connect(request, store.admit(request, self.setbacks).await?).await
+                    let slot = store.admit(request, self.setbacks).await;
+                    self.connect(request, slot.map_err(|down| denial.take().unwrap_or(down))?).await
                 }
             };
             let received = match connection {
                 Ok(connection) => self.receive(connection).await,
                 Err(failure) => Err(failure),
             };
+            denial = received.as_ref().err().filter(|it| matches!(it, Failure::Denied(_))).cloned();
             if let Err(failure) = received {
                 store.back_off(request, &mut self.setbacks, failure).await?;
             }

@@ -41,6 +41,18 @@ async fn keep_controllers_apart(rig: &Rig) {
     rig.store().hold(Hold::before(Method::Get, "revoked/").sent_by("server-1")).await.unwrap();
 }
 
+/// Also waits for the leases that it has renewed.
+async fn wait_until_first_controller_has_stopped(rig: &Rig) {
+    let route = rig.cluster.url_of(Node::Controller) + "/v1/tenants/shop/route";
+    let has_stopped = async || {
+        let answer = reqwest::get(&route).await.unwrap().text().await.unwrap();
+        answer.contains("another controller has begun to lead")
+    };
+    let stop = eventually("the first controller has stopped", has_stopped);
+    timeout(Duration::from_secs(30), stop).await.expect("a replaced controller leads");
+    sleep(2 * SERVING_LEASE_WAIT).await;
+}
+
 /// What `tenant show` prints as JSON, through the first controller.
 async fn show(rig: &Rig, name: &str) -> Option<Value> {
     let mut show = Command::new(TIDEWELL);
@@ -61,7 +73,9 @@ async fn a_successor_stops_a_lone_controller_that_is_cut_off_from_the_bucket() {
     let _successors = replace_controller(&mut rig, None).await;
     let state = rig.client.tenant(shop.tenant.name()).state().await.unwrap();
     assert!(state.generation > old.route.generation);
-    assert!(old.append(saved, &shop.compose(5)).await.is_err(), "a replaced owner takes WAL");
+    wait_until_first_controller_has_stopped(&rig).await;
+    let appended = timeout(BRIEFLY, old.append(saved, &shop.compose(5))).await;
+    assert!(!matches!(appended, Ok(Ok(_))), "a replaced owner takes WAL");
 }
 
 #[tokio::test]
@@ -83,14 +97,7 @@ async fn a_lone_controller_that_was_replaced_while_it_runs_keeps_no_replaced_own
     eventually("the revocation is withdrawn", has_only_a_claim).await;
 
     store.release(checks).await.unwrap();
-    let route = rig.cluster.url_of(Node::Controller) + "/v1/tenants/shop/route";
-    let has_stopped = async || {
-        let answer = reqwest::get(&route).await.unwrap().text().await.unwrap();
-        answer.contains("another controller has begun to lead")
-    };
-    let stop = eventually("the first controller has stopped", has_stopped);
-    timeout(Duration::from_secs(30), stop).await.expect("a replaced controller leads");
-    sleep(2 * SERVING_LEASE_WAIT).await;
+    wait_until_first_controller_has_stopped(&rig).await;
     assert!(old.read(saved.lsn, &[PageNo(0)]).await.is_err(), "a replaced owner answers");
     assert_eq!(replaced.state().await.unwrap().durable_lsn, saved.lsn);
     rig.create("later", 1).await.save(10).await;

@@ -155,7 +155,7 @@ impl Setup {
     }
 
     /// A small disk is in memory if the system offers that, or syncs would take most of the time.
-    fn directory(&self) -> Arc<TempDir> {
+    pub fn directory(&self) -> Arc<TempDir> {
         let in_memory = (self.disk_bytes <= SMALL_DISK_BYTES).then(|| TempDir::new_in("/dev/shm"));
         Arc::new(in_memory.and_then(Result::ok).unwrap_or_else(|| TempDir::new().unwrap()))
     }
@@ -236,7 +236,7 @@ impl Server {
         Server::start(&self.bucket, setup.clone(), setup.directory())
     }
 
-    fn start(bucket: &TestBucket, setup: Setup, directory: Arc<TempDir>) -> Server {
+    pub fn start(bucket: &TestBucket, setup: Setup, directory: Arc<TempDir>) -> Server {
         let (bucket, clock_skew) = (bucket.client(), Arc::new(AtomicI64::new(0)));
         bucket.set_faults(setup.faults);
         let (options, skew) = (bucket.options(), clock_skew.clone());

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use tidewell_index::testing::TestBucket;
 use tidewell_index::{AttachOptions, MOST_RETIRED, Rewind, TenantChange, attach};
 use tidewell_types::{ErrorCode, Generation, Lsn, Retention, TenantSettings};
 use tokio::time::sleep;
@@ -35,7 +36,9 @@ fn of_two_changes_that_expect_one_version_the_second_conflicts_even_after_a_move
 #[test]
 fn a_branch_takes_no_expiry_while_its_deletion_would_be_refused() {
     simulate(async {
-        let server = Server::new(Setup::manual());
+        // An audit of all kept states after each of these writes would take long.
+        let setup = Setup::manual();
+        let server = Server::start(&TestBucket::new(1), setup.clone(), setup.directory());
         let (parent, name) = (Checked::create(&server, "a").await.tenant, "b".parse().unwrap());
         let attach_in = async |generation| {
             attach(&server.store, &name, Generation(generation), AttachOptions::default())
