@@ -167,3 +167,13 @@ async fn a_scrub_finds_a_lost_or_damaged_record_of_eras_and_init_writes_it_again
         assert_eq!(bucket.object(&key), record);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the earlier head is served")]
+async fn a_lost_head_stays_corrupt_in_a_copy_that_is_adopted_without_the_records() {
+    let bucket = Site::new(1, 1).await.live;
+    let receipts = [head(&bucket, &[]).await.unwrap().receipt()];
+    bucket.lose(&bucket.head_key(&tenant()));
+    assert!(owner::attach_with(&bucket.store(), 2, &receipts).await.is_err());
+    assert!(head(&adopted(&bucket, 2, 0).await, &[]).await.is_err(), "the earlier head is served");
+}
