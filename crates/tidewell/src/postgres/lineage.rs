@@ -4,7 +4,7 @@
 //! subscriptions and its `archive_command`. The label is replaced only after the copy has been
 //! prepared, so each step here is repeated after a crash.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewell_postgres::{FileSystem, Label};
 
 use super::recovery::{ANY_DATABASE, OWN_WAL_ONLY, recover_and_query};
@@ -21,8 +21,14 @@ synchronous_standby_names = ''
 
 /// A publisher's slot has moved on since the copy's state, and the original may still need it. This
 /// is `DISABLE` and `SET (slot_name = NONE)`, for the subscriptions of all databases at once.
-const DETACH_SUBSCRIPTIONS: &str = "UPDATE pg_subscription SET subenabled = false, subslotname = NULL \
-    WHERE subenabled OR subslotname IS NOT NULL RETURNING subname";
+/// It returns a line like `true NAME` for each, with `false` if a prepared transaction has locked it.
+const DETACH_SUBSCRIPTIONS: &str = "WITH detached AS (\
+    UPDATE pg_subscription SET subenabled = false, subslotname = NULL WHERE oid IN (\
+        SELECT oid FROM pg_subscription WHERE subenabled OR subslotname IS NOT NULL \
+        FOR UPDATE SKIP LOCKED) RETURNING oid) \
+    SELECT (oid IN (TABLE detached))::text || ' ' || subname FROM pg_subscription \
+    WHERE subenabled OR subslotname IS NOT NULL";
+const NO_SUBSCRIBERS: &str = "\nmax_logical_replication_workers = '0'\n";
 
 /// The past is a standby that follows nothing, since only a standby refuses every write.
 const FROZEN: [&str; 9] = [
@@ -87,13 +93,7 @@ impl Lineage {
         if self == Lineage::Past {
             return recover_and_query(supervisor, files, ANY_DATABASE, "").await.map(drop);
         }
-        for name in recover_and_query(supervisor, files, ANY_DATABASE, DETACH_SUBSCRIPTIONS).await?
-        {
-            tracing::warn!(
-                "the subscription {name} is disabled and has no slot, since its publisher may have \
-                 gone on from this state; the publisher still has the slot"
-            );
-        }
+        recover_and_detach(supervisor, files).await?;
         let timeline = timeline::begin(supervisor.installation, files).await?;
         tracing::info!(
             "{} begins timeline {timeline}, which no earlier standby or base backup can follow",
@@ -119,6 +119,25 @@ impl Lineage {
         files.append_to_file("standby.signal", b"").await?;
         Ok([&OWN_WAL_ONLY[..], &FROZEN].concat())
     }
+}
+
+async fn recover_and_detach(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
+    for line in recover_and_query(supervisor, files, ANY_DATABASE, DETACH_SUBSCRIPTIONS).await? {
+        match line.split_once(' ').context("PostgreSQL has given no subscription's name")? {
+            ("true", name) => tracing::warn!(
+                "the subscription {name} is disabled and has no slot, since its publisher may have \
+                 gone on from this state; the publisher still has the slot"
+            ),
+            (_, name) => {
+                files.append_to_file("postgresql.auto.conf", NO_SUBSCRIBERS.as_bytes()).await?;
+                tracing::warn!(
+                    "a prepared transaction has locked the subscription {name}, so all are stopped by \
+                     max_logical_replication_workers=0; disable it and clear its slot_name first"
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A subscriber would resume at a position of the replaced state, and skip all commits before it.

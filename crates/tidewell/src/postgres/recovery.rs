@@ -15,7 +15,7 @@ use super::timeline;
 /// A database that every installation has, and that nobody changes.
 pub const ANY_DATABASE: &str = "template0";
 
-const UNATTENDED: [&str; 8] = [
+const UNATTENDED: [&str; 9] = [
     "exit_on_error=on",
     // The file system keeps the order of all writes, and nobody waits for these.
     "fsync=off",
@@ -23,6 +23,8 @@ const UNATTENDED: [&str; 8] = [
     "synchronous_commit=local",
     "default_transaction_read_only=off",
     "statement_timeout=0",
+    // Only a prepared transaction can hold a lock, and nobody can end it here.
+    "lock_timeout=1ms",
     "search_path=pg_catalog",
     // A standby refuses to start after minimal WAL.
     "wal_level=replica",

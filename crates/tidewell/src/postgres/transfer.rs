@@ -76,10 +76,12 @@ pub async fn import(client: &Client, options: &Options, directory: &Path) -> Res
     Ok(files.release().await.map(drop)?)
 }
 
-/// A standby and a base backup follow their source, so they are not set apart from it.
+/// What has yet to replay its source's WAL is not set apart from that source.
 fn read_origin(directory: &Path) -> Result<Option<Origin>> {
     let has = |name| directory.join(name).exists();
-    if !has(ORIGIN_FILE) || has("standby.signal") || has("backup_label") {
+    if !has(ORIGIN_FILE)
+        || ["standby.signal", "recovery.signal", "backup_label"].into_iter().any(has)
+    {
         return Ok(None);
     }
     let path = directory.join(ORIGIN_FILE);

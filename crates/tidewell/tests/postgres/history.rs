@@ -123,3 +123,13 @@ async fn a_raised_horizon_stops_the_past_but_not_the_primary() {
     past.ends(Some(1), "below_horizon").await;
     postgres.stop().await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "no line starts with \"ready \"")]
+async fn the_past_opens_although_template0_has_been_renamed() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop").await;
+    postgres.sql("ALTER DATABASE template0 RENAME TO pristine").await;
+    postgres.stop().await;
+    rig.start("shop --at now").await.stop().await;
+}

@@ -132,3 +132,25 @@ async fn an_export_and_a_first_start_that_are_stopped_leave_nothing() {
     assert_eq!((export.wait().await.unwrap().code(), names()), (Some(1), 0));
     store.release(reads).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_export_that_is_told_to_recover_from_an_archive_does_so_after_its_import() {
+    let rig = Rig::new(Site::new(1).await);
+    let [copy, archive] = ["copy", "archive"].map(|name| rig.scratch.path().join(name));
+    let postgres = rig.start("shop").await;
+    postgres.sql("CREATE TABLE orders AS SELECT 'tea' AS item").await;
+    rig.shell().text(&format!("postgres shop --export {}", copy.display())).await;
+    postgres.sql("INSERT INTO orders VALUES ('cake')").await;
+    postgres.stop().await;
+    rig.shell().text(&format!("postgres shop --export {}", archive.display())).await;
+    outcome(Command::new("chmod").args(["-R", "a+rX"]).arg(&archive)).await.unwrap();
+
+    let restore = format!("restore_command = 'cp {}/pg_wal/%f %p'", archive.display());
+    fs::write(copy.join("postgresql.auto.conf"), restore).unwrap();
+    fs::write(copy.join("recovery.signal"), "").unwrap();
+    rig.shell().text(&format!("postgres imported --import {}", copy.display())).await;
+    let imported = rig.start("imported").await;
+    imported.comes_to("SELECT pg_is_in_recovery()", "f").await;
+    assert_eq!(imported.sql("TABLE orders").await, "tea\ncake");
+    imported.stop().await;
+}
