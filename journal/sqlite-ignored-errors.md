@@ -22,6 +22,7 @@ the following on 3.40.1 and 3.53.4. `crates/tidewell/tests/sqlite/unreadable.rs`
 | `sqlite3_backup_step` | a page that is "busy" | No read is busy, and a backup [gets no decoy](bugs/sqlite-backup-copied-the-decoy.md). |
 | `sqlite3InitOne`, under `writable_schema` | the rest of the schema | The read [fails as "out of memory"](bugs/sqlite-took-an-outage-for-damage.md). |
 | The integrity check | a failed page, which it calls damaged | It is interrupted. |
+| `PRAGMA table_list`, which a later test found | a virtual table's constructor | The read [fails as "out of memory"](bugs/sqlite-listed-a-view-without-columns.md). |
 | `sqlite3_blob_open` and its reads | nothing | |
 
 `sqlite3AnalysisLoad` ignores errors too. That costs the planner its statistics and changes no answer, so it was left alone, and not tried.

@@ -23,5 +23,5 @@ fails too, so does the transaction, and the next one tries again.
 
 ## What it cost
 
-Such a connection cannot read until the tenant has room, its token may write, or another connection has committed. After a large commit
-in doubt, the next transaction may wait for one more PUT.
+Such a connection cannot read until its token may write, or another connection has committed. At first that was so
+[in a full tenant too](sqlite-doubt-made-a-full-tenant-unreadable.md). After a large commit in doubt, the next transaction may wait for one more PUT.

@@ -22,3 +22,13 @@ there. A read that fails during an integrity check also interrupts it, since SQL
 ## What it cost
 
 The errors say "out of memory" and "interrupted", and only `tidewell_error` has the reason. The interrupt also ends the connection's other cursors.
+
+## What remains
+
+SQLite keeps an interrupt in force until no statement is running. So beside an open cursor even `PRAGMA tidewell_error` is
+"interrupted" until that cursor is closed, as an independent test of the clients found. The error log has the reason at once.
+`a_failed_integrity_check_can_be_explained_beside_an_open_cursor` is expected to fail.
+
+We looked for another way in SQLite's source, and built none. No call withdraws an interrupt, and clearing the flag in memory would
+[undo the program's own](sqlite-undid-an-interrupt.md). SQLite 3.40 reports a failed page as damage whatever the code. To fetch the whole
+file first, as for `sqlite3_serialize`, would make a check need as much memory as the database.

@@ -96,6 +96,10 @@ pub struct Connection {
     pub last_cookie: u32,
     /// The whole file is pinned, and SQLite has not read it yet. Drivers first ask only for its size.
     keeps_pins: bool,
+    /// This is a past, of which SQLite has so far read nothing but the schema.
+    is_keeping_schema: bool,
+    /// Why nothing but the schema may be read under the present lock.
+    refusal: Option<Failure>,
 }
 
 impl Connection {
@@ -120,6 +124,8 @@ impl Connection {
             overwrites_file: false,
             last_cookie: 0,
             keeps_pins: false,
+            is_keeping_schema: address.past.is_some(),
+            refusal: None,
         })
     }
 
@@ -147,11 +153,32 @@ impl Connection {
         Ok(())
     }
 
+    /// Grants a shared lock of a past that has just failed. The schema cannot change, so SQLite may
+    /// read that. Any other page fails for the same reason as the lock. Returns whether it is granted.
+    pub fn lock_only_schema(&mut self, why: Failure) -> bool {
+        self.refusal = Some(why);
+        self.drop_cache_of_sqlite();
+        self.lock = Lock::Read;
+        self.pin_first_page().inspect_err(|_| self.unlock(Lock::None)).is_ok()
+    }
+
+    /// Whether [`Connection::leave_schema`] has anything to do.
+    pub fn is_within_schema(&self) -> bool {
+        self.is_keeping_schema || self.refusal.is_some()
+    }
+
+    /// To be called before a read of anything but the schema and the first page.
+    pub fn leave_schema(&mut self) -> Result<(), Failure> {
+        self.is_keeping_schema = false;
+        self.refusal.clone().map_or(Ok(()), Err)
+    }
+
     pub fn unlock(&mut self, to: Lock) {
         if (self.lock == Lock::Write || self.database.holds_lock()) && to < Lock::Write {
             self.end_writing();
         }
         if to == Lock::None {
+            self.refusal = None;
             self.database.snapshot.pipeline.clear();
             self.index_prefetch.end_transaction();
             if !mem::take(&mut self.keeps_pins) {
@@ -167,6 +194,7 @@ impl Connection {
         if self.lock == Lock::None {
             return Ok(());
         }
+        self.leave_schema()?;
         let bytes = self.file_bytes()?;
         if bytes <= LARGEST_ALLOCATION_BYTES {
             self.fetch(|this| this.runtime.block_on(this.database.snapshot.pin(bytes)))?;
@@ -245,6 +273,9 @@ impl Connection {
         })?;
         if offset == 0 {
             self.last_cookie = schema_cookie(buffer);
+        }
+        if self.is_keeping_schema {
+            self.runtime.block_on(self.database.snapshot.keep_as_schema(offset, length as u64))?;
         }
         if offset > VERSION_OFFSET && length > 0 {
             self.keeps_pins = false;
@@ -436,9 +467,12 @@ impl Connection {
     /// SQLite reads its first page after every shared lock, and may ignore an error of that read.
     fn pin_first_page(&mut self) -> Result<(), Failure> {
         self.fetch(|this| {
-            let snapshot = &mut this.database.snapshot;
+            let (is_past, snapshot) = (this.is_past(), &mut this.database.snapshot);
             this.runtime.block_on(async {
                 let bytes = page_bytes(&*snapshot.page(HEADER_PAGE).await?);
+                if is_past {
+                    snapshot.keep_as_schema(0, bytes).await?;
+                }
                 snapshot.pin(bytes).await
             })
         })

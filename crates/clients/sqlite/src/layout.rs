@@ -4,7 +4,8 @@
 //! SQLite's own header gives it. Page 0 holds the *stamp*, which every commit rewrites.
 //!
 //! Commits are at multiples of 100. An entry between them changes only the stamp, so the marks alone
-//! tell a reader whether the database has changed.
+//! tell a reader whether the database has changed. A full tenant's fence changes no page at all, and so
+//! leaves the stamp of the entry before it.
 
 use std::ops::Range;
 

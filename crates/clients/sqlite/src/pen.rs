@@ -74,10 +74,20 @@ impl Pen {
         self.append(lsn, Vec::new()).await
     }
 
+    /// The same for a full tenant, which takes only drops. It drops a page that no file reaches.
+    pub async fn fence_without_stamp(&self, lsn: Lsn) -> Result<(), Error> {
+        self.send(Entry { lsn, changes: vec![drop_from(PageNo(u64::MAX))] }).await
+    }
+
     async fn append(&self, lsn: Lsn, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<(), Error> {
-        let (stamp, last) = (self.stamp(lsn), self.progress().appended.lsn);
+        let stamp = self.stamp(lsn);
         let mut entry = Entry { lsn, changes };
         entry.changes.push((STAMP_PAGE, Change::Patch { offset: 0, data: &stamp }));
+        self.send(entry).await
+    }
+
+    async fn send(&self, entry: Entry<&[u8]>) -> Result<(), Error> {
+        let (lsn, last) = (entry.lsn, self.progress().appended.lsn);
         let outcome = self.within(self.writer.append_and_flush(&entry.at(now_unix_ms()))).await;
         // The writer may take the entry and report that earlier ones were refused. So will the next wait.
         let is_taken = last < lsn && self.progress().appended.lsn == lsn;

@@ -8,7 +8,7 @@
 //! A tenant that is created anew after its bucket was lost can even have the same generation, so every
 //! read brings the stamp with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use tidewell_types::{Error, ErrorCode, Generation, Lsn, Page, PageNo};
 use tokio::time::{sleep, timeout};
 
 use crate::failure::Failure;
-use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page};
+use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page, locate};
 use crate::read_ahead::ReadAhead;
 use crate::scan_pipeline::ScanPipeline;
 
@@ -41,14 +41,16 @@ pub struct Snapshot {
     cache: Cache<PageNo, Arc<Page>>,
     /// The first pages of the file, which the cache cannot evict.
     pinned: Vec<Arc<Page>>,
+    /// The pages of a past's schema, without which SQLite prepares no statement of the connection.
+    schema_pages: BTreeMap<PageNo, Arc<Page>>,
     file_bytes: Option<u64>,
     read_ahead: ReadAhead,
     pub pipeline: ScanPipeline,
     pub fetched: Fetched,
 }
 
-/// The last entry at a position. A pen continues only one history, and writes each position
-/// once, so a log that has this entry is the same up to there.
+/// The last stamped entry at a position. A pen continues only one history, and writes each position
+/// once, so a log that has this entry has the same pages there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Witness {
     pub at: Lsn,
@@ -96,6 +98,7 @@ impl Snapshot {
             lsn: durable.lsn,
             cache: new_cache(cache_pages),
             pinned: Vec::new(),
+            schema_pages: BTreeMap::new(),
             file_bytes: None,
             pipeline: ScanPipeline::new(read_ahead.most_pages),
             read_ahead,
@@ -201,7 +204,7 @@ impl Snapshot {
     pub fn at_hand(&self, number: PageNo) -> Option<&Arc<Page>> {
         let pinned =
             number.0.checked_sub(HEADER_PAGE.0).and_then(|at| self.pinned.get(at as usize));
-        pinned.or_else(|| self.cache.get(&number))
+        pinned.or_else(|| self.schema_pages.get(&number)).or_else(|| self.cache.get(&number))
     }
 
     /// Fetches the first `bytes` of the file, so that no read of them can fail.
@@ -216,6 +219,16 @@ impl Snapshot {
 
     pub fn unpin(&mut self) {
         self.pinned.clear();
+    }
+
+    /// Keeps these bytes of the file for good. The snapshot must be one that never moves.
+    pub async fn keep_as_schema(&mut self, offset: u64, bytes: u64) -> Result<(), Failure> {
+        let first = locate(offset).0;
+        for number in (first.0..=last_page(offset + bytes).max(first).0).map(PageNo) {
+            let page = self.page(number).await?;
+            self.schema_pages.insert(number, page);
+        }
+        Ok(())
     }
 
     pub async fn page(&mut self, number: PageNo) -> Result<Arc<Page>, Failure> {

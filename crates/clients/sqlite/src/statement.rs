@@ -11,6 +11,12 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
+/// Whether this may lock databases that it does not name, as `BEGIN IMMEDIATE` and `DROP … IF EXISTS` do.
+pub fn locks_every_database(mut sql: &[u8]) -> bool {
+    let word = take_word(&mut sql);
+    word.eq_ignore_ascii_case(b"begin") || word.eq_ignore_ascii_case(b"drop")
+}
+
 pub fn checks_integrity(sql: &[u8]) -> bool {
     is_pragma(sql, "integrity_check") || is_pragma(sql, "quick_check")
 }

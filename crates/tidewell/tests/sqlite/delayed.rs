@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use tidewell_local::{Detour, Node};
+use tidewell_types::Lsn;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 
-use crate::full::limit;
+use crate::full::{FULL, limit};
 use crate::rig::Rig;
 
 const INVOICE: &str = "invoice-17";
@@ -67,6 +68,30 @@ impl Delayer {
         far.write_all(request).await.unwrap();
         far.read_u8().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_full_tenant_can_be_read_beside_a_commit_in_doubt() {
+    let delayer = Arc::new(Delayer::default());
+    let rig = Rig::start_with(1, |options| options.detour = Some(delayer.clone())).await;
+    let (mut shell, mut other) = (rig.open("shop").await, rig.open("shop").await);
+    other.ok("CREATE TABLE payments(invoice); CREATE TABLE t AS SELECT randomblob(900000);").await;
+    limit(&rig, "shop", 100_000).await;
+    let pay = format!("INSERT INTO payments VALUES ('{INVOICE}');");
+    shell.fails(&pay, "disk I/O error").await;
+    assert_eq!(shell.ok(LOOK).await, "0");
+    shell.fails(&pay, FULL).await;
+
+    // The log ends with the fence, which has no stamp of its own.
+    limit(&rig, "shop", 0).await;
+    delayer.deliver().await;
+    assert_eq!(rig.tenant("shop").state().await.unwrap().ingested_lsn, Lsn(300));
+    rig.tenant("shop").raise_horizon(Lsn(300)).await.unwrap();
+    rig.tenant("shop").compact().await.unwrap();
+    assert_eq!(rig.open("shop").await.ok(&format!("{pay} {LOOK}")).await, "1");
+    assert_eq!(other.ok(&format!("{pay} {LOOK}")).await, "2");
+    assert_eq!(shell.ok(&format!("{pay} {LOOK}")).await, "3");
+    assert_eq!(shell.checked_contents().await, other.checked_contents().await);
 }
 
 #[tokio::test]

@@ -302,3 +302,71 @@ plain.execute("DETACH a0")
 "#;
     assert_eq!(run(PROGRAM).await, "disk I/O error, 1, 500\n".repeat(4) + "out of memory, 7");
 }
+
+#[tokio::test]
+async fn a_past_that_has_ended_stops_no_other_database_and_gives_no_rows() {
+    // The schema takes several pages, and the scan pushes them out of the extension's cache.
+    const PROGRAM: &str = r#"
+views = "".join(f"CREATE VIEW v{n} AS SELECT '{'x' * 3000}';" for n in range(10))
+author.executescript(f"BEGIN; CREATE TABLE photos AS SELECT randomblob(3000000) AS x; {views} COMMIT")
+author.execute("UPDATE t SET rowid = 2")
+connections = connect(SHOP), connect("plain.db")
+connections[1].execute("CREATE TABLE t AS SELECT 1")
+for db in connections:
+    db.execute(f"ATTACH '{SHOP}&lsn=200&cache_mb=1' AS past")
+    db.execute("SELECT * FROM past.photos, past.t").fetchall()
+rig("restore 200")
+run = lambda db, sql: outcome(lambda: db.executescript(sql) and "ok")
+for db in connections:
+    ask(db, "SELECT * FROM main.t")
+    print(run(db, "BEGIN IMMEDIATE; INSERT INTO main.t VALUES (2); COMMIT"), end=", ")
+    for sql in "BEGIN; CREATE TABLE draft(x); ROLLBACK", "VACUUM", "DROP TABLE IF EXISTS draft":
+        print(run(db, sql), ask(db, "SELECT count(*) FROM main.t"), end=", ")
+    print()
+    for begin in "", "BEGIN IMMEDIATE":
+        for call in lambda: db.execute("SELECT * FROM past.t").fetchall(), lambda: db.serialize(name="past"):
+            db.rollback()
+            db.execute(begin)
+            print(str(outcome(call))[:30], end=", ")
+    db.rollback()
+    print(ask(db, "PRAGMA past.user_version"), "restore" in ask(db, "PRAGMA past.tidewell_error"))
+"#;
+    let refusals = "disk I/O error, unable to serialize 'past', ".repeat(2);
+    let each = format!("ok, ok 2, ok 2, ok 2, \n{refusals}disk I/O error True");
+    assert_eq!(run(PROGRAM).await, format!("{each}\n{each}"));
+}
+
+#[tokio::test]
+async fn a_list_of_tables_fails_if_it_cannot_count_their_columns() {
+    const PROGRAM: &str = r#"
+author.executescript("""CREATE TABLE padding AS SELECT randomblob(1000000);
+    CREATE VIRTUAL TABLE notes USING fts5(title, body); CREATE VIEW titles AS SELECT title FROM notes""")
+QUERIES = "SELECT ncol FROM pragma_table_list WHERE name = 'titles'", "PRAGMA table_list(titles)"
+connections = [connect(SHOP) for _ in QUERIES]
+for db in connections:
+    db.executescript("BEGIN; SELECT count(*) FROM sqlite_schema")
+rig("restore 400")
+for db, sql in zip(connections, QUERIES):
+    print(outcome(lambda: db.execute(sql).fetchall()), end=", ")
+    db.rollback()
+    ask(db, "SELECT * FROM t")
+    print(ask(db, QUERIES[0]))
+"#;
+    assert_eq!(run(PROGRAM).await, "out of memory, 1\nout of memory, 1");
+}
+
+/// An open bug: see `journal/bugs/sqlite-took-an-outage-for-damage.md`.
+#[tokio::test]
+#[should_panic(expected = "the pragma said: interrupted")]
+async fn a_failed_integrity_check_can_be_explained_beside_an_open_cursor() {
+    const PROGRAM: &str = r#"
+author.execute("CREATE TABLE photos AS SELECT randomblob(300000)")
+db = connect(SHOP)
+cursor = db.execute("SELECT * FROM t UNION ALL SELECT 2")
+rig("restore 200")
+assert ask(db, "PRAGMA integrity_check") in ("interrupted", "out of memory", "disk I/O error")
+print(ask(db, "PRAGMA tidewell_error"))
+"#;
+    let said = run(PROGRAM).await;
+    assert!(said.contains("after a restore"), "the pragma said: {said}");
+}

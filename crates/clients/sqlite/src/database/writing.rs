@@ -306,9 +306,7 @@ impl Database {
                 if marks.durable.lsn >= lsn || marks.durable != marks.ingested {
                     return Ok(());
                 }
-                let fence = Pen::open(tenant, marks, self.timeout)?;
-                fence.fence(lsn).await?;
-                fence.ingested(lsn).await
+                self.fence(lsn, marks).await
             };
             let outcome = fence.await;
             lock.release().await;
@@ -316,5 +314,26 @@ impl Database {
                 return Err(error);
             }
         }
+    }
+
+    /// Continues the log in `marks` with an entry at `lsn` that leaves the database as it is.
+    async fn fence(&self, lsn: Lsn, marks: Marks) -> Result<(), Error> {
+        let pen = Pen::open(&self.link.tenant, marks, self.timeout)?;
+        let stamped = async {
+            pen.fence(lsn).await?;
+            pen.ingested(lsn).await
+        };
+        let full = match stamped.await {
+            Err(error) if error.code == ErrorCode::Full => error,
+            outcome => return outcome,
+        };
+        drop(pen);
+        // A log without any stamp could later be taken for another program's.
+        if self.snapshot.read_witness(durable(marks)).await?.entry.is_none() {
+            return Err(full);
+        }
+        let pen = Pen::open(&self.link.tenant, marks, self.timeout)?;
+        pen.fence_without_stamp(lsn).await?;
+        pen.ingested(lsn).await
     }
 }

@@ -112,13 +112,19 @@ pub fn code_of_refusal(schema: &Schema, code: c_int) -> c_int {
     if may_be_ignored { SQLITE_IOERR_NOMEM } else { code }
 }
 
-/// The code of a failed read. With `writable_schema`, SQLite would keep the part of the schema that it
-/// had read by then, unless it lacked memory. An integrity check would report the page as damaged
-/// whatever the code, so it is interrupted.
+/// The code of a failed read. Unless it lacked memory, SQLite would keep the part of a writable schema that
+/// it had read by then, and `PRAGMA table_list` would ignore a virtual table's constructor. Only such a
+/// constructor reads while a statement is being prepared. An integrity check would report the page as
+/// damaged whatever the code, so it is interrupted.
 pub fn code_of_failed_read(schema: &Schema, code: c_int) -> c_int {
     if schema.is_running(checks_integrity) {
         schema.interrupt();
     }
-    let may_be_ignored = schema.is_schema_writable() && schema.is_reading_a_schema() != Ok(false);
+    let is_preparing = authorizer::is_preparing(schema) == Some(true);
+    let may_be_ignored = if schema.is_schema_writable() {
+        is_preparing || schema.is_reading_a_schema() != Ok(false)
+    } else {
+        is_preparing && schema.is_reading_a_schema() != Ok(true)
+    };
     if may_be_ignored { SQLITE_IOERR_NOMEM } else { code }
 }

@@ -12,7 +12,7 @@ use crate::failure::Failure;
 use crate::ffi::schema::Schema;
 use crate::ffi::schema_check::{self, Disguise};
 use crate::ffi::{busy_wait, serialize, statement_hook};
-use crate::statement::is_pragma;
+use crate::statement::{is_pragma, locks_every_database};
 
 pub(super) unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the parent module.
@@ -75,6 +75,7 @@ pub(super) unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c
         let (SQLITE_LOCK_SHARED, Some(schema)) = (level, schema(file)) else { return code };
         match code {
             SQLITE_OK => on_shared_lock(&schema),
+            _ if lock_only_schema(&schema) => on_shared_lock(&schema),
             _ => match schema_check::decoy_for(&schema) {
                 None => schema_check::code_of_refusal(&schema, code),
                 Some(cookie) => {
@@ -83,6 +84,20 @@ pub(super) unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c
                 }
             },
         }
+    }
+}
+
+/// For a shared lock that has failed. A past that has ended must not stop its connection's other
+/// databases, so it is granted the locks that SQLite takes in all of them.
+unsafe fn lock_only_schema(schema: &Schema) -> bool {
+    let file = schema.file();
+    // SAFETY: see the parent module. The file is not borrowed while SQLite calls it again.
+    unsafe {
+        let Some(why) = (*file.cast::<File>()).guarded.last_failure.clone() else { return false };
+        ask(file, |it| it.is_past()) == Some(true)
+            && schema.all().count() > 1
+            && (schema.is_running(locks_every_database) || is_reading_a_schema(file))
+            && ask(file, |it| it.lock_only_schema(why)) == Some(true)
     }
 }
 

@@ -32,6 +32,9 @@ use crate::failure::Failure;
 const FCNTL_RESET_LOCKING_MODE: c_int = 0x7477_0001;
 const FCNTL_RELOAD_SCHEMAS: c_int = 0x7477_0002;
 
+/// SQLite's smallest page. It reads the first page at every lock, whatever that is for.
+const FIRST_PAGE_MIN_BYTES: sqlite3_int64 = 512;
+
 #[repr(C)]
 pub struct File {
     base: sqlite3_file,
@@ -231,7 +234,13 @@ unsafe extern "C" fn read(
             let is_header = schema_check::read_decoy(buffer, offset as u64, cookie);
             return if is_header { SQLITE_OK } else { SQLITE_IOERR_READ };
         }
+        let leaves_schema = offset >= FIRST_PAGE_MIN_BYTES
+            && ask(file, |it| it.is_within_schema()) == Some(true)
+            && !is_reading_a_schema(file);
         let code = with(file, SQLITE_IOERR_READ, |connection| {
+            if leaves_schema {
+                connection.leave_schema()?;
+            }
             if let Some(schema) = schema.as_ref().filter(|_| connection.take_large_reads()) {
                 _ = schema.move_journals_to_files();
             }
