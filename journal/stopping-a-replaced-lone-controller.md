@@ -19,7 +19,10 @@ In that record, the successor could have called the first controller all along.
 | A refused connection shows that the predecessor is dead. | A firewall refuses too, and so does another machine's loopback. |
 | No wait if the predecessor had the same URL. | Two machines that run `tidewell up` on one bucket have the same URL. |
 | No wait if the records hold the predecessor's claim. | A replacement on a fresh copy of the records would not wait. |
-| No wait if the claim was made on the same database file, by its inode and time of birth. | Chosen. The file is locked, so that run has ended. A clone of the whole disk passes for the same file. |
+| No wait if the claim was made on the same database file, by its inode and time of birth. | Chosen at first, since the file is locked. An independent test then started the successor on a snapshot of the volume, which keeps both. |
+| No wait only if both the file and the URL are the same. | Chosen. A snapshot with the same URL still passes for a restart. |
+
+At first the successor gave up calling after its wait. The same test paused the first controller and resumed it later, so the calls now go on for the whole term, at most 5 s apart.
 
 The wait applies only to revocations. An attachment that opens without one follows a released index, or an owner that has reported its end to this leader.
 
@@ -28,8 +31,8 @@ With a period of 5 s the wait would have been 6.9 s. A leader without records al
 ## What it costs
 
 - A lone controller lists 43,200 times a day, and not 17,280.
-- After a start on other records, with the predecessor dead, the first failover or restart of a server waits until 3.7 s after the claim. That includes the first start after an upgrade.
-- A term's first revocation waits for one LIST.
+- After a start on other records or at another URL, with the predecessor dead, the first failover or restart of a server waits until 3.7 s after the claim. That includes the first start after an upgrade.
+- A term's first revocation waits for one LIST. After the restart of a lone controller it waits for a PUT and a GET too.
 - After a pause of over 1.5 s, a lone controller may hold its renewals for one LIST, or for 1 s.
 
 ## What remains

@@ -31,8 +31,8 @@ const CLAIM_LEASE: Duration =
     CLAIM_CHECK_PERIOD.saturating_add(LISTING_PATIENCE).saturating_add(Duration::from_millis(500));
 /// The clocks' rates may differ by 5%.
 const TAKEOVER_WAIT: Duration = Duration::from_millis(CLAIM_LEASE.as_millis() as u64 * 106 / 100);
-/// A predecessor that has not answered is called for this much longer, in case it was only cut off.
-const LATE_CALLS: Duration = Duration::from_secs(600);
+/// A predecessor that does not answer may only be paused or cut off, so it is called for the whole term.
+const LONGEST_CALL_PAUSE: Duration = Duration::from_secs(5);
 /// After this long, another server or another try is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const CLEANUP_RETRY: Duration = Duration::from_secs(1);
@@ -147,19 +147,23 @@ impl<'a> ClaimKeeper<'a> {
         }
         if !is_confirmed {
             tracing::warn!("the former controller does not answer; make sure that it has stopped");
-            _ = timeout(LATE_CALLS, all_stopped).await;
+            all_stopped.await;
         }
     }
 
-    /// Resolves once the controller that has stored a claim confirms that it has stopped.
+    /// Resolves once the controller that has stored a claim is known to have stopped.
     async fn stop(&self, replaced: RevocationId) {
         let servers = &self.revoker.servers;
         let read = |run| async move { servers.read_claimant(&run, replaced).await };
         let url = self.revoker.on_any_server(HEDGE_DELAY, read).await.ok().flatten();
-        let by = self.claimant.lock().own_id();
+        // This run has that one's lock and its address.
+        if url.as_deref() == Some(self.url) && self.claimant.lock().has_same_records(replaced) {
+            return;
+        }
+        let (by, began) = (self.claimant.lock().own_id(), Instant::now());
         let Some((url, by)) = url.zip(by) else { return std::future::pending().await };
         while !servers.makes_give_way(&url, &GiveWay { replaced, by }).await {
-            sleep(HEDGE_DELAY).await;
+            sleep((began.elapsed() / 10).clamp(HEDGE_DELAY, LONGEST_CALL_PAUSE)).await;
         }
     }
 }

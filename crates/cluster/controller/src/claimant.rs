@@ -38,10 +38,17 @@ impl Claimant {
         self.own.map(|it| it.id(self.cluster))
     }
 
-    /// The claims in a listing whose controllers may still run, because nothing else keeps them from it.
+    /// Whether a claim was made on these records, or on a snapshot of their disk.
+    pub(crate) fn has_same_records(&self, id: RevocationId) -> bool {
+        Claim::from_id(id, self.cluster).is_some_and(|it| it.nonce == self.nonce)
+    }
+
+    /// The claims in a listing whose controllers may still run, because no election keeps them from it.
     pub(crate) fn predecessors(&self, listed: &[RevocationId]) -> Vec<RevocationId> {
-        let is_anothers =
-            |&id: &_| Claim::from_id(id, self.cluster).is_some_and(|it| it.nonce != self.nonce);
+        let is_anothers = |&id: &_| {
+            Claim::from_id(id, self.cluster)
+                .is_some_and(|it| self.is_alone || it.nonce != self.nonce)
+        };
         listed.iter().copied().filter(is_anothers).collect()
     }
 
@@ -126,11 +133,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_controller_with_other_records_is_a_predecessor_and_only_a_later_claim_stops_it() {
+    fn only_an_election_rules_a_predecessor_out_and_only_a_later_claim_stops_it() {
         let (mut old, bucket) = (Claimant::new(CLUSTER, true, 9), &mut Vec::new());
         check(&mut old, bucket);
         let replaced = bucket[0];
-        assert_eq!(Claimant::new(CLUSTER, true, 9).predecessors(bucket), []);
+        assert_eq!(Claimant::new(CLUSTER, true, 9).predecessors(bucket), [replaced]);
         let mut new = Claimant::new(CLUSTER, false, 9);
         assert_eq!(new.predecessors(bucket), [replaced]);
         check(&mut new, bucket);

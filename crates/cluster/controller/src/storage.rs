@@ -39,8 +39,8 @@ pub trait Storage: Send + 'static {
         None
     }
 
-    /// Tells a lone controller's records from all others, even from a copy. A claim that has this number is
-    /// from an earlier run on the same records, which has ended.
+    /// Tells a lone controller's records from all others, even from a copy of the file. A claim that has this
+    /// number and the controller's own URL is from an earlier run, which has ended.
     fn identity(&self) -> u32 {
         0
     }

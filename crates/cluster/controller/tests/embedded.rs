@@ -112,8 +112,20 @@ fn a_copy_of_the_records_has_another_identity() {
 
 #[tokio::test]
 async fn no_owner_is_revoked_before_a_silent_predecessor_has_had_time_to_list_the_claims() {
-    let rig = Rig::new(TIMELESS).await;
-    rig.bucket.lock().revoked.insert(Claim { number: 1, nonce: 1 }.id(CLUSTER));
+    assert_predecessor_is_awaited(Rig::new(TIMELESS).await, 1).await;
+}
+
+#[tokio::test]
+async fn a_silent_predecessor_is_awaited_on_a_snapshot_of_its_disk_too() {
+    let mut rig = Rig::new(TIMELESS).await;
+    rig.stop().await.unwrap();
+    let identity = rig.backend.open().identity();
+    rig.restart().await;
+    assert_predecessor_is_awaited(rig, identity).await;
+}
+
+async fn assert_predecessor_is_awaited(rig: Rig, nonce: u32) {
+    rig.bucket.lock().revoked.insert(Claim { number: 1, nonce }.id(CLUSTER));
     let began = Instant::now();
     let [mut server] = rig.add_servers().await;
     rig.create(&server).await;
