@@ -8,7 +8,7 @@ import contextlib
 import re
 import struct
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -119,13 +119,15 @@ class Server:
 
 @contextlib.contextmanager
 def one_server(
-    memory_mb: int = 500, disk_mb: int = 300, directory: str | None = None
+    memory_mb: int = 500, disk_mb: int = 300, make_directory: Callable[[], str] | None = None
 ) -> Iterator[Server]:
+    """The rig enters a new mount namespace, so a disk is mounted only afterwards, by `make_directory`."""
+
     def prepare(run: Cluster) -> None:
         node = run.servers[0]
         del node.env["AWS_ENDPOINT_URL"]
-        if directory:
-            node.command[node.command.index("--dir") + 1] = directory
+        if make_directory:
+            node.command[node.command.index("--dir") + 1] = make_directory()
 
     flags = "--memory-mb", str(memory_mb), "--disk-mb", str(disk_mb)
     with cluster(*flags, prepare=prepare) as run:

@@ -36,9 +36,12 @@ def limited_pread(*arguments):
 def check():
     with contextlib.ExitStack() as stack:
         os.pread = limited_pread
-        disk = faulty_disk(stack, 1200)
         server = stack.enter_context(
-            one_server(memory_mb=250, disk_mb=1000, directory=f"{disk.dir}/data")
+            one_server(
+                memory_mb=250,
+                disk_mb=1000,
+                make_directory=lambda: faulty_disk(stack, 1200).dir + "/data",
+            )
         )
         tenant, done = server.create("t"), threading.Event()
         for first in range(0, OTHER_PAGES, 500):
