@@ -26,9 +26,10 @@ flood can take the freed room first. The budget also grows with memory above 3,2
 A budget of 192 MiB holds 36 appends of 5 MiB, or 45 of 4 MiB, beside that sixteenth. If as many tenants each keep one unfinished, another of
 that size is refused as `overloaded`; one of less than half the size still gets in. Those tenants do exactly what honest writers on a shared slow link do, so no
 rule can tell them apart. Admitting one more would pass the budget, and letting equals displace each other would let none of the honest appends arrive.
-A queue would give the newcomer a turn, but only after a wait that the holders decide. `fifty_unfinished_appends_leave_room_for_another` is expected to fail.
+A queue would give the newcomer a turn, but only after a wait that the holders decide.
 [The rule that makes slow senders of large requests give way](slow-senders-kept-a-large-append-waiting.md) would not close this. Without a line, a holder that is displaced, or that begins
 anew every 29 s, takes the room again at once. With a line for these appends, every ordinary writer would wait behind whoever has been refused and has gone away.
+This was [closed later](unfinished-appends-shut-out-another.md), by counting each caller's time across its requests.
 
 The controller charges nothing for the tenants' bodies that it only discards, so those cannot keep a server from
 registering.

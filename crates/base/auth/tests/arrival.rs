@@ -109,8 +109,12 @@ impl Sender {
         Sender { caller, frame_bytes: frame_mib << 20, pace, frame: None, arrived: 0 }
     }
 
-    fn send(&mut self, budget: &Budget) {
+    fn close_if_displaced(&mut self) {
         self.frame.take_if(|frame| frame.eviction.is_cancelled());
+    }
+
+    fn send(&mut self, budget: &Budget) {
+        self.close_if_displaced();
         let frame = self.frame.get_or_insert_with(|| {
             let eviction = CancellationToken::new();
             let mut lease = budget.lease(&self.caller, eviction.clone());
@@ -236,6 +240,46 @@ async fn slow_writers_that_do_not_fit_together_do_not_cut_each_other_off_for_eve
         }
         assert_eq!(slow.len(), 0, "{frame_mib} MiB with a cut of {cut_percent}%");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordinary_appends_get_in_beside_many_unfinished_ones_however_those_are_sent() {
+    let paces = [TRICKLE, [(4 << 20) - 1000, 1], [256 << 10; 2], [1 << 20; 2]];
+    for (count, cut_percent) in [(50, 0), (200, 0), (50, 75)] {
+        for (pace, begins_anew) in paces.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let budget = Budget::new(BUDGET_BYTES);
+            budget.cut_by(cut_percent);
+            let (mut calm, mut others) = (Sender::new("calm", 4, FAST), attackers(count, 4, pace));
+            for _ in 0..60 {
+                for other in &mut others {
+                    other.frame.take_if(|_| begins_anew);
+                    other.attack(&budget);
+                    if other.frame.is_none() {
+                        other.attack(&budget);
+                    }
+                }
+                others.iter_mut().for_each(Sender::close_if_displaced);
+                tokio::time::advance(Duration::from_secs(1)).await;
+                calm.send(&budget);
+                assert!(budget.used() <= BUDGET_BYTES);
+            }
+            let case = format!("{count} at {pace:?}, {begins_anew}, cut by {cut_percent}%");
+            assert!(calm.arrived >= 50, "{} of 60 beside {case}", calm.arrived);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_slow_ordinary_appends_than_fit_all_get_through() {
+    let budget = Budget::new(BUDGET_BYTES);
+    let mut slow = attackers(100, 4, [40 << 10; 2]);
+    // Each takes 103 s, and 45 fit. Half of those are spared, so five rounds are enough.
+    for _ in 0..5 * 110 {
+        slow.iter_mut().for_each(|writer| writer.attack(&budget));
+        slow.retain(|writer| writer.arrived == 0);
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    assert_eq!(slow.len(), 0);
 }
 
 /// Given up: the slow frame may be the cause of the cut, and the other would have to wait for hours.

@@ -11,8 +11,11 @@
 //!
 //! A dozen more floods would fill that too. So a modest caller who finds no room *displaces* leases of
 //! the largest caller, whose connections are then closed. The last sixteenth is kept for such callers,
-//! so that they need not wait until that memory is free. Callers that each hold about one ordinary
-//! append do not displace each other, or on a slow link none of their appends might ever arrive.
+//! so that they need not wait until that memory is free.
+//!
+//! Among callers of about one size, time decides: a modest caller displaces those that have lately
+//! held room for over twice as long as it has ([`Occupancies`]). The older half of their leases is
+//! spared, or on a slow link none of their appends might ever arrive.
 //!
 //! These rules alone could refuse one large request for ever. So a caller that is otherwise modest may
 //! have one that leaves only an eighth free if nobody waits before it, and otherwise gets a place in a
@@ -26,10 +29,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewell_types::Error;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::caller_id::CallerId;
 use crate::serving::line::{Line, Passed};
+use crate::serving::occupancy::Occupancies;
 use crate::serving::pace::Turn;
 
 /// The Rust client sends a backlog in appends of about 4 MiB.
@@ -55,6 +60,7 @@ struct Accounts {
     callers: HashMap<CallerId, Share>,
     serial: u64,
     line: Line,
+    occupancies: Occupancies,
 }
 
 /// The leases of one caller that have grown, by their serial numbers.
@@ -78,12 +84,12 @@ impl Accounts {
         let is_second =
             *caller != CallerId::ADMIN && own == bytes && self.immodest <= self.limit / 2;
         if own <= MODEST_BYTES {
-            return self.make_room(bytes, own, is_second).then_some(bytes);
+            return self.make_modest_room(caller, bytes, own).then_some(bytes);
         }
         self.line.expire();
         let (size, beside) = (leased + bytes, own - leased - bytes);
         if size <= MODEST_BYTES || beside > MODEST_BYTES || own > self.limit / 2 {
-            return (self.may_pass(bytes) && self.make_room(bytes, own, is_second))
+            return (self.may_pass(bytes) && self.has_large_room(bytes, own, is_second))
                 .then_some(bytes);
         }
         let most = self.limit / 2 - beside;
@@ -95,7 +101,7 @@ impl Accounts {
         let fits = self.used + advance + self.limit / 8 + self.cut <= self.limit;
         let granted = if fits && is_awaited && self.line.is_first(caller) {
             Some(advance)
-        } else if self.may_pass(bytes) && self.make_room(bytes, own, is_second) {
+        } else if self.may_pass(bytes) && self.has_large_room(bytes, own, is_second) {
             Some(bytes)
         } else {
             (fits && self.line.is_empty()).then_some(advance)
@@ -149,24 +155,59 @@ impl Accounts {
         self.line.may_pass(bytes, self.limit - self.limit / 8)
     }
 
-    /// Whether a caller may take `bytes` more, and then hold `own`. It displaces others if it may.
+    /// Whether a large caller may take `bytes` more, and then hold `own`.
     /// `is_second` tells that this is a tenant's first piece, beside at most one flood.
-    fn make_room(&mut self, bytes: u64, own: u64, is_second: bool) -> bool {
-        if own > MODEST_BYTES {
-            let is_spared = is_second && own <= self.limit / 2;
-            let left_free = if is_spared { self.limit / 16 } else { own.max(self.limit / 3) };
-            return self.used + bytes + left_free + self.cut <= self.limit;
-        }
+    fn has_large_room(&self, bytes: u64, own: u64, is_second: bool) -> bool {
+        let is_spared = is_second && own <= self.limit / 2;
+        let left_free = if is_spared { self.limit / 16 } else { own.max(self.limit / 3) };
+        self.used + bytes + left_free + self.cut <= self.limit
+    }
+
+    /// Whether a modest caller may take `bytes` more, and then hold `own`. It displaces others if it may.
+    fn make_modest_room(&mut self, caller: &CallerId, bytes: u64, own: u64) -> bool {
         // One large append may be the cause of a cut, and is neither displaced for it nor held against others.
-        if self.cut > 0 && self.used - self.immodest + bytes + own + self.cut > self.limit {
+        let lacking =
+            (self.used - self.immodest + bytes + own + self.cut).saturating_sub(self.limit);
+        if self.cut > 0 && lacking > 0 && !self.displace_lingering(caller, lacking) {
             return false;
         }
-        while self.used - self.leaving + bytes + own.max(self.limit / 16) > self.limit {
-            if !self.displace_above(MODEST_BYTES.min(2 * own)) {
+        let needed = bytes + own.max(self.limit / 16);
+        while let lacking @ 1.. = (self.used - self.leaving + needed).saturating_sub(self.limit) {
+            if !self.displace_above(MODEST_BYTES.min(2 * own))
+                && !self.displace_lingering(caller, lacking)
+            {
                 return false;
             }
         }
         self.used + bytes <= self.limit
+    }
+
+    /// Frees `bytes` for `newcomer` from the modest callers that have held room for the longest. If
+    /// too few of them must give way to it, it displaces nothing.
+    fn displace_lingering(&mut self, newcomer: &CallerId, bytes: u64) -> bool {
+        let now = Instant::now();
+        let threshold = self.occupancies.threshold_for(newcomer, now);
+        let modest = self.callers.iter().filter(|(_, share)| share.bytes <= MODEST_BYTES);
+        let mut leases = Vec::from_iter(modest.flat_map(|(caller, share)| {
+            let seconds = self.occupancies.seconds(caller, now);
+            share.leases.iter().map(move |(&serial, held)| (serial, held.bytes, seconds, caller))
+        }));
+        leases.sort_unstable_by_key(|(serial, ..)| *serial);
+        let mut spared_bytes = leases.iter().map(|(_, bytes, ..)| bytes).sum::<u64>() / 2;
+        leases.retain(|&(_, bytes, seconds, _)| {
+            let is_spared = spared_bytes > 0;
+            spared_bytes = spared_bytes.saturating_sub(bytes);
+            !is_spared && seconds > threshold
+        });
+        leases.sort_by(|(_, _, left, _), (_, _, right, _)| left.total_cmp(right));
+        let (mut victims, mut freed_bytes) = (Vec::new(), 0);
+        while freed_bytes < bytes {
+            let Some((serial, held_bytes, _, caller)) = leases.pop() else { return false };
+            victims.push((caller.clone(), serial));
+            freed_bytes += held_bytes;
+        }
+        victims.iter().for_each(|(caller, serial)| self.displace(caller, *serial));
+        true
     }
 
     /// Displaces the newest lease of the largest caller, if that holds more than `most_bytes`.
@@ -193,6 +234,7 @@ impl Accounts {
         share.bytes -= lease.bytes;
         if share.leases.is_empty() {
             self.callers.remove(caller);
+            self.occupancies.set_holding(caller, false);
         }
         Some(lease)
     }
@@ -284,6 +326,9 @@ impl BudgetLease {
                 self.serial = accounts.serial;
             }
             let share = accounts.callers.entry(caller.clone()).or_default();
+            if share.leases.is_empty() {
+                accounts.occupancies.set_holding(caller, true);
+            }
             share.bytes += bytes;
             let begin = || Held { bytes: 0, eviction: self.eviction.clone(), turn: Turn::begin() };
             share.leases.entry(self.serial).or_insert_with(begin).bytes += bytes;
@@ -326,152 +371,4 @@ impl Drop for BudgetLease {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn lease_of(budget: &Budget, tenant: &str) -> BudgetLease {
-        budget.lease(&crate::Scope::Write(tenant.parse().unwrap()).into(), CancellationToken::new())
-    }
-
-    #[test]
-    fn a_tenant_gets_half_however_many_leases_it_takes_and_gives_it_all_back() {
-        let budget = Budget::new(1000);
-        let flood = |name: &str| -> Vec<BudgetLease> {
-            let take = || {
-                let mut lease = lease_of(&budget, name);
-                lease.grow(10).ok().map(|()| lease)
-            };
-            std::iter::from_fn(take).collect()
-        };
-        let floods = [flood("first"), flood("second")];
-        assert_eq!(floods.each_ref().map(Vec::len), [50, 25]);
-        drop(floods);
-        assert!(budget.used() == 0 && budget.0.lock().callers.is_empty());
-    }
-
-    #[test]
-    fn ten_floods_of_any_size_leave_room_for_an_ordinary_append() {
-        for piece_bytes in [64 << 10, 1 << 20, 4 << 20, 6 << 20] {
-            let (budget, mut floods) = (Budget::new(192 << 20), Vec::new());
-            for flood in 0..10 {
-                let mut lease = lease_of(&budget, &format!("t{flood}"));
-                while lease.grow(piece_bytes).is_ok() {}
-                floods.push(lease);
-            }
-            assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()));
-        }
-    }
-
-    /// Each of `floods` tenants takes all the leases of `piece_bytes` that it can, twice over. As in a
-    /// server, a lease is dropped once it has been displaced.
-    fn flood(budget: &Budget, floods: usize, piece_bytes: u64) -> Vec<BudgetLease> {
-        let mut leases = Vec::<BudgetLease>::new();
-        for flood in (0..floods).chain(0..floods) {
-            loop {
-                let mut lease = lease_of(budget, &format!("t{flood}"));
-                let is_granted = lease.grow(piece_bytes).is_ok();
-                assert!(budget.used() <= 192 << 20);
-                leases.retain(|lease| !lease.eviction.is_cancelled());
-                if !is_granted {
-                    break;
-                }
-                leases.push(lease);
-            }
-        }
-        leases
-    }
-
-    #[test]
-    fn twenty_floods_leave_room_for_an_ordinary_append() {
-        for (floods, piece_kib) in [20, 35].into_iter().flat_map(|floods| {
-            [64, 1 << 10, 4 << 10, 5 << 10, 6 << 10, 60 << 10].map(|piece_kib| (floods, piece_kib))
-        }) {
-            let budget = Budget::new(192 << 20);
-            let leases = flood(&budget, floods, piece_kib << 10);
-            assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()), "{floods} {piece_kib}");
-            drop(leases);
-            let Accounts { used, leaving, callers, .. } = &*budget.0.lock();
-            assert_eq!((*used, *leaving, callers.len()), (0, 0, 0));
-        }
-    }
-
-    #[test]
-    fn five_hundred_floods_leave_room_for_a_small_append() {
-        for piece_bytes in [64 << 10, 300 << 10, 4 << 20] {
-            let budget = Budget::new(192 << 20);
-            let _leases = flood(&budget, 500, piece_bytes);
-            assert_eq!(lease_of(&budget, "calm").grow(128 << 10), Ok(()));
-        }
-    }
-
-    #[test]
-    fn ordinary_appends_do_not_displace_each_other() {
-        let budget = Budget::new(192 << 20);
-        let leases = Vec::from_iter((0..100).map(|writer| {
-            let mut lease = lease_of(&budget, &format!("t{writer}"));
-            _ = lease.grow((4 << 20) - 1000 * writer);
-            lease
-        }));
-        assert!(leases.iter().all(|lease| !lease.eviction.is_cancelled()));
-    }
-
-    #[test]
-    fn a_cut_bounds_further_leases_and_displaces_no_append_that_is_under_way() {
-        let budget = Budget::new(192 << 20);
-        let mut large = lease_of(&budget, "large");
-        large.grow(64 << 20).unwrap();
-        budget.cut_by(75);
-        let floods = flood(&budget, 100, 1 << 20);
-        assert!((40..=48).contains(&floods.len()) && !large.eviction.is_cancelled());
-        drop((floods, large));
-        assert!(lease_of(&budget, "large").grow(64 << 20).is_err());
-        budget.cut_by(0);
-        assert_eq!(lease_of(&budget, "large").grow(96 << 20), Ok(()));
-    }
-
-    /// What each of so many tenants can take, in leases of each of these sizes.
-    fn hog(budget: &Budget, tenants: usize, sizes_mib: &[u64]) -> Vec<BudgetLease> {
-        let pieces = (0..tenants).flat_map(|tenant| sizes_mib.iter().map(move |mib| (tenant, mib)));
-        let take = |(tenant, mib): (usize, &u64)| {
-            let mut lease = lease_of(budget, &format!("t{tenant}"));
-            lease.grow(mib << 20).ok().map(|()| lease)
-        };
-        pieces.filter_map(take).collect()
-    }
-
-    #[test]
-    fn one_flood_leaves_room_for_the_largest_frame_and_then_for_an_ordinary_one() {
-        for sizes_mib in [&[96][..], &[64, 32], &[1; 200]] {
-            let budget = Budget::new(192 << 20);
-            let (_flood, mut large) = (hog(&budget, 1, sizes_mib), lease_of(&budget, "large"));
-            assert_eq!(budget.used(), 96 << 20);
-            assert_eq!(large.grow((64 << 20) + 1000), Ok(()));
-            assert!(lease_of(&budget, "large").grow(1 << 20).is_err());
-            assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()));
-            assert!(!large.eviction.is_cancelled());
-        }
-    }
-
-    #[test]
-    fn one_flood_leaves_room_for_a_large_json_body() {
-        let budget = Budget::new(192 << 20);
-        let (_flood, mut body) = (hog(&budget, 1, &[96]), lease_of(&budget, "large"));
-        (0..33).try_for_each(|_| body.grow(1 << 20)).unwrap();
-    }
-
-    #[test]
-    fn two_unfinished_large_appends_leave_room_for_a_third() {
-        let budget = Budget::new(192 << 20);
-        let _floods = hog(&budget, 2, &[64]);
-        lease_of(&budget, "large").grow(6 << 20).unwrap();
-    }
-
-    /// Given up: they cannot be told from fifty writers on a slow link, and no more fit.
-    #[test]
-    #[should_panic(expected = "too many large requests")]
-    fn fifty_unfinished_appends_leave_room_for_another() {
-        let budget = Budget::new(192 << 20);
-        let _leases = flood(&budget, 50, 4 << 20);
-        lease_of(&budget, "calm").grow(4 << 20).unwrap();
-    }
-}
+mod tests;

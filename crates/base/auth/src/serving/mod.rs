@@ -10,6 +10,7 @@ mod early_refusal;
 mod flood_watch;
 mod lanes;
 mod line;
+mod occupancy;
 mod pace;
 mod rules;
 mod server_keys;
