@@ -81,4 +81,5 @@ Two things are bounded but not charged:
   entry for each tenant that had a request waiting at one time, so with tenants' tokens they are of the
   order of the table of tokens, which is charged. An administrator's are bounded by the budgets for
   waiting requests, but for each connection anew.
-- An administrator's large HTTP answers are not charged at all.
+- Large answers to the cluster's own calls, under `/v1/internal/`. An administrator's other answers
+  [are charged now](bugs/an-administrators-answers-passed-the-memory-budget.md).

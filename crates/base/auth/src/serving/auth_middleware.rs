@@ -228,6 +228,8 @@ impl AuthMiddleware {
         request.extensions_mut().insert(grant);
         // From here on the handler may have acted, so only a request that reads can still be refused.
         let only_reads = request.method().is_safe();
+        // The cluster's own calls are few at a time, and a failover must not wait for room.
+        let is_internal = matches!(Lane::of_path(request.uri().path()), Lane::Cluster);
         let cut_short = |error: Error| match error.code {
             _ if !only_reads => Refusal::from(error.in_doubt()).into_response(),
             ErrorCode::Unauthorized => unauthenticated(error),
@@ -236,10 +238,9 @@ impl AuthMiddleware {
         let expired = |_| cut_short(Error::unauthorized("the token expired meanwhile"));
         let response = timeout(grant.time_left, self.route(request)).await.unwrap_or_else(expired);
         match response.body().size_hint().exact() {
-            Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
-                let charged =
-                    charged(response, bytes, self.arriving.lease(&caller, eviction)).await;
-                charged.unwrap_or_else(cut_short)
+            Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_internal => {
+                let lease = self.arriving.lease_for_answer(&caller, eviction);
+                charged(response, bytes, lease).await.unwrap_or_else(cut_short)
             }
             _ => response,
         }

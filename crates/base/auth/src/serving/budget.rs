@@ -281,9 +281,23 @@ impl Budget {
     /// An empty lease. If it is displaced, `eviction` is cancelled, and it must then be dropped.
     /// For an administrator, it is a caller of its own, and is never displaced.
     pub fn lease(&self, caller: &CallerId, eviction: CancellationToken) -> BudgetLease {
+        self.lease_in_share((*caller != CallerId::ADMIN).then(|| caller.clone()), eviction)
+    }
+
+    /// The same for an answer. An administrator's answers have one share as a tenant's do, or its
+    /// slow readers could fill the budget and keep out every append.
+    pub(super) fn lease_for_answer(
+        &self,
+        caller: &CallerId,
+        eviction: CancellationToken,
+    ) -> BudgetLease {
+        self.lease_in_share(Some(caller.clone()), eviction)
+    }
+
+    fn lease_in_share(&self, caller: Option<CallerId>, eviction: CancellationToken) -> BudgetLease {
         BudgetLease {
             budget: self.clone(),
-            caller: (*caller != CallerId::ADMIN).then(|| caller.clone()),
+            caller,
             serial: 0,
             eviction,
             bytes: 0,
