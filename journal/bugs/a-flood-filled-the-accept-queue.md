@@ -41,3 +41,24 @@ got in within 2 s. Showing one token after 0.4 s would have done the same. Now a
 
 That alone was not enough. Each of those connections sent a recorded first message of TLS, whose answer took 0.45 ms of processor time, and a busy machine then accepted only 2,000 a second. So in a flood, only the four oldest
 strangers of an address may shake hands, and one other every 2 ms (`a_flood_gets_few_handshakes…`). A flood from dozens of addresses can still keep the cores busy with handshakes.
+
+## A second attempt at the shared address
+
+An independent test showed that case on the real programs. Beside 50,000 bare connections a second, 1 to 3 of 40 clients got in, which showed their tokens after 100 ms.
+Other rules were tried on a mock port in Python, with 512 places, the same clients and 20,000 to 39,000 connections a second. Each ran once, on a busy machine. None was built into the server.
+
+| Rule | Clients that got in, of 40 |
+|---|--:|
+| Replace the oldest stranger, as now | 8 |
+| Keep every stranger's grace, and close newcomers | 7 |
+| Replace a stranger at random | 31 |
+| Leave silent connections in the kernel (`TCP_DEFER_ACCEPT`) | 40 |
+| The same, if the flood sends one byte and the client begins with one, as with TLS | 21 |
+
+The mock accepts more slowly than the server, which flatters every row. With random replacement, a client lasts for `t` seconds with probability `exp(-rate * t / places)`.
+That is 9% at 50,000 a second with the most places, 2,048, and nil for the 128 of the expected failure.
+
+`TCP_DEFER_ACCEPT` would pass the case as it was shown, but one byte undoes it, and it would stall a client that waits for the server's greeting before it sends its own.
+
+To give every stranger its 0.5 s takes `rate * 0.5` places, and under TLS a handshake for each. A fix needs something that tells a client from the flood in its first bytes, such as a ticket
+that comes with its route. That is a change of the protocol.

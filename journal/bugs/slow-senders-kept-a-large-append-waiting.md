@@ -43,3 +43,16 @@ A writer well below 256 KiB a second still loses its place while it sends a refu
 
 An independent review found that two slow writers whose requests did not fit together, as with two frames of the largest size while the budgets are cut by 30%, cut each other off for ever, so that neither arrived.
 Only a caller that has kept its place in line, and so is not slow itself, may now displace the oldest request (`slow_writers_that_do_not_fit_together…`). That can cost a fast caller one more attempt.
+
+## A second attempt at what was given up
+
+Three rules were tried against `auth/tests/arrival.rs`, after [occupancy](unfinished-appends-shut-out-another.md) had closed the case of ordinary appends. None was kept.
+
+| Rule | Result |
+|---|---|
+| A place in line lasts while its refused frame comes at 8 KiB a second | All three expected failures remain, and `slow_writers_that_do_not_fit_together…` fails. A place no longer shows that its caller is fast, so slow writers cut each other off again. |
+| That, and the first in line displaces only callers with over twice its occupancy | The same four fail. A waiting caller's occupancy decays long before a slow frame has arrived. |
+| Each displacement doubles its victim's next turn | The slow frame gets through beside fast ones while the budgets are cut, and the other two still fail. A trickle earns the same turns, and kept a fast body of 96 MiB waiting for 7,929 s. The first rule added nothing to it. |
+
+Two requests that do not fit in memory together cannot both be spared a long wait, whatever the order. The cause is that a request waits in memory for its sender.
+What is left to try is to spool a slow request to the disk, and to lease its memory once it is whole. That needs a share of the disk's budget, and an answer for a disk that has failed.
