@@ -10,7 +10,7 @@ pub const POSTGRES: Target =
     Target { name: "postgres", run: |content| load(content).is_ok(), seeds: || vec![seed()] };
 
 /// The input leaves out the rest of each page and slot, where a mutation would change nothing.
-const FIELD_BYTES: usize = 80;
+const FIELD_BYTES: usize = 112;
 const SLOT_BYTES: usize = 256;
 
 fn load(content: &[u8]) -> Result<Tree, Malformed> {
