@@ -17,8 +17,11 @@ Listings hide the keys of unknown eras, and the former era's heads are still in 
 
 `init` and `scrub` list each name's indexes as they are stored (`lost_era.rs`). An unknown id alone proves
 nothing, since a backup may have been copied over the bucket, and an interrupted adoption leaves one index for
-each name. The proof is the era's first index together with a later one. A backup has a first index only if it
-ran before the cluster started, so a manifest that names the era excuses it, unless the records name it too.
+each name. The proof is the era's first index together with a later one.
+
+A backup has a live first index if it ran before the cluster started. At first a manifest had to excuse such an
+index, and an independent test got a sound bucket refused by copying two backups over it. Now that index counts only
+if it follows this bucket's head, if the records name its cluster, or if nothing says whose the bucket is.
 
 The commands refuse, and do not rebuild the record. They could guess an era's first generation from its keys,
 but not when it was restored, nor the eras between.

@@ -24,6 +24,10 @@ records thus condemn nothing.
 An adoption of a copy that is given no records still cannot see such a loss, and neither can one whose records
 never got the receipt. The manual's steps now always name the records.
 
+The first fix ignored the receipts of earlier eras. An independent test then copied a bucket into the prefix of a
+rehearsal, whose era hid the later commits. The commands now refuse if the last era does not continue such a receipt,
+unless a backup was restored in between (`a_copy_is_not_adopted_in_the_prefix_of_a_rehearsal_that_the_cluster_has_outrun`).
+
 ## The test
 
 In the index's `tests/remote/backup/only_copy/relabelling.rs`:

@@ -3,6 +3,7 @@
 //! The bucket would otherwise pass for the cluster before, whose heads are still in it. Keys that end in
 //! an unknown id prove nothing by themselves, since another cluster's backup may have brought them. But
 //! a cluster never deletes a name's first index of an era (rule 7), and a backup seldom copies that one.
+//! If a backup could have, something else must tie the era to this bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,8 +12,9 @@ use tidewell_store::{Era, Eras, Found, ReadError, Store, Tries};
 use tidewell_types::{ClusterId, Generation, IndexState, TenantName};
 
 use crate::backup::{is_by_adoption, read_manifest};
+use crate::index::{Header, Root};
 use crate::keys;
-use crate::label::{LabelError, has_keys};
+use crate::label::{LabelError, find_label, has_keys};
 use crate::recorded::Recorded;
 use crate::stored::Indexes;
 
@@ -34,13 +36,17 @@ pub async fn check_eras(
             Vec::from_iter(folders.iter().filter_map(|folder| folder.parse().ok()))
         }
     };
-    let mut copied = ids_of(&read_manifest(store, url).await?.eras);
-    // A bucket that has name keys is a cluster's, and its own backup may have been copied over it.
+    let copied = &ids_of(&read_manifest(store, url).await?.eras);
     let is_only_a_backup = !has_keys(store, keys::NAMES).await?;
-    copied.retain(|id| is_only_a_backup || !recorded.receipts.contains_key(id));
     let mut excused = ids_of(&store.eras());
     excused.extend(copied.iter().filter(|_| is_only_a_backup));
-    let (copied, excused) = (&copied, &excused);
+    let excused = &excused;
+    let is_labelled = match find_label(store, url).await {
+        Err(error @ LabelError::Unavailable(_)) => return Err(error),
+        label => label.is_ok_and(|label| !label.is_backup),
+    };
+    // Nothing says whose such a bucket is, so only a manifest can explain an era in it.
+    let is_ownerless = !is_labelled && store.eras().last_cluster().is_none();
 
     let check = |tenant: TenantName| async move {
         for (cluster, numbers) in list_by_era(store, &tenant).await? {
@@ -49,11 +55,14 @@ pub async fn check_eras(
                 continue;
             };
             let era = Era { first: Generation(0), cluster: Some(cluster), restored_unix_ms: 0 };
-            let store = &store.with_eras(Eras(vec![era]));
-            let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
-            if let Found::Whole(_, root) = indexes.read(first).await?
-                && (root.header.state != IndexState::Live
-                    || is_by_adoption(&root.header) && !copied.contains(&cluster))
+            let own = Indexes { store, tenant: &tenant, tries: Tries::Many };
+            let unknown = Indexes { store: &store.with_eras(Eras(vec![era])), ..own };
+            if let Found::Whole(_, Root { header, .. }) = unknown.read(first).await?
+                && (header.state != IndexState::Live
+                    || is_by_adoption(&header)
+                        && (recorded.receipts.contains_key(&cluster)
+                            || is_ownerless && !copied.contains(&cluster)
+                            || continues_head(own, &header).await?))
             {
                 return Err(LabelError::LostEra { url: url.to_owned(), cluster });
             }
@@ -61,6 +70,13 @@ pub async fn check_eras(
         Ok(())
     };
     stream::iter(names).map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, check).await
+}
+
+/// Whether `first` follows the name's head, with which its adoption has then fenced this very bucket.
+async fn continues_head(indexes: Indexes<'_>, first: &Header) -> Result<bool, ReadError> {
+    let head = indexes.read_head(None).await?.and_then(|head| head.root.ok());
+    let fence = first.ancestry.iter().nth_back(1);
+    Ok(head.is_some_and(|head| Some(&head.header.attachment()) == fence))
 }
 
 fn ids_of(eras: &Eras) -> BTreeSet<ClusterId> {

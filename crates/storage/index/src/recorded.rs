@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_store::{ReadError, Store, Tries};
+use tidewell_store::{Found, ReadError, Store, Tries};
 use tidewell_types::{ClusterId, Generation, IndexState, Nonce, Receipt, TenantName};
 
 use crate::errors::ROLLED_BACK;
@@ -33,16 +33,23 @@ pub struct Recorded {
 
 impl Recorded {
     /// The receipts that the heads of this bucket's last era must descend from. `labelled` is the id
-    /// in its label, if that can be read.
+    /// in its label, if that can be read. It fails if an earlier era has gone on beyond those heads.
     pub(crate) async fn binding_receipts(
         &self,
         store: &Store,
         labelled: Option<ClusterId>,
-    ) -> Result<Receipts, ReadError> {
+    ) -> Result<Receipts, LabelError> {
+        let all = self.receipts.values().flatten();
+        let checks = all.flat_map(|(tenant, receipts)| {
+            let indexes = Indexes { store, tenant, tries: Tries::Many };
+            receipts.iter().map(move |&receipt| check_carried_over(indexes, receipt))
+        });
+        let checks = stream::iter(Vec::from_iter(checks)).buffer_unordered(NAMES_IN_FLIGHT);
+        Box::pin(checks.try_collect::<()>()).await?;
+
         let known = [labelled, store.eras().last_cluster()];
         let mut binding = Receipts::new();
         for (&cluster, receipts) in &self.receipts {
-            // The adoption that began the era has dealt with earlier ones.
             let current = receipts.iter().flat_map(|(tenant, receipts)| {
                 let is_current = |it: &&Receipt| it.generation >= store.first_generation();
                 receipts.iter().filter(is_current).map(move |receipt| (tenant, *receipt))
@@ -56,6 +63,30 @@ impl Recorded {
         }
         Ok(binding)
     }
+}
+
+/// Fails if `receipt` is of an earlier era of this bucket, and the last era does not continue it. The
+/// bucket is then a copy that was adopted while its original went on, or before it was complete.
+async fn check_carried_over(indexes: Indexes<'_>, receipt: Receipt) -> Result<(), LabelError> {
+    let Indexes { store, tenant, .. } = indexes;
+    let era = store.eras().0.into_iter().rfind(|era| era.first <= receipt.generation);
+    // A cluster that is restored from a backup gives up what came after that.
+    let is_restored_since = era.map_or(0, |it| it.restored_unix_ms) != store.restored_unix_ms();
+    if receipt.generation >= store.first_generation() || is_restored_since {
+        return Ok(());
+    }
+    let head = match indexes.read_head(None).await?.map(|head| head.root) {
+        None => indexes.unused().header,
+        Some(Ok(root)) if root.header.state != IndexState::Damaged => root.header,
+        Some(_) => return Ok(()),
+    };
+    if indexes.check_receipts(&head, &[receipt]).await?.is_some()
+        && let Found::Whole(_, attached) = indexes.read(receipt.attach_number).await?
+        && attached.header.nonce() == receipt.nonce
+    {
+        return Err(LabelError::AdoptedTooEarly { tenant: tenant.clone() });
+    }
+    Ok(())
 }
 
 /// Whether a head descends from the attachment of one of these receipts. Its nonce is random, so the

@@ -1,7 +1,7 @@
 //! Why a bucket is refused. Each message says what the operator should run.
 
 use tidewell_store::{Failure, ReadError};
-use tidewell_types::{ClusterId, Malformed};
+use tidewell_types::{ClusterId, Malformed, TenantName};
 
 /// Why a label could not be read or written, or does not admit this process.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,6 +51,11 @@ pub enum LabelError {
          empty prefix"
     )]
     LostEra { url: String, cluster: ClusterId },
+    #[error(
+        "the bucket was adopted before it had the commits of {tenant} that the controllers' records \
+         show, and would go on without them; copy the original to an empty prefix, and adopt it there"
+    )]
+    AdoptedTooEarly { tenant: TenantName },
     #[error("an adoption of {url} has begun; finish it with `tidewell init --adopt --store {url}`")]
     Claimed { url: String },
     #[error(

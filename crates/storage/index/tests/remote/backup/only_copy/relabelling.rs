@@ -47,12 +47,13 @@ async fn a_lost_head_that_only_the_records_show_stays_corrupt_under_a_new_id() {
             bucket.lose(&bucket.head_key(&tenant()));
             let earlier = site.live_contents().await;
             relabel(bucket, how, &recorded).await;
+            relabel(bucket, how, &recorded).await;
             assert!(head(bucket, &[]).await.is_err(), "{how}");
 
             let store = bucket.store();
             let newest = tidewell_index::find_newest_undamaged(&store, &tenant()).await.unwrap();
             let index = read_index_at(&store, &tenant(), newest).await.unwrap();
-            let generation = bucket.seconds() * 1000 + 2_000_000;
+            let generation = bucket.seconds() * 1000 + 4_000_000;
             let attached = owner::force(&store, generation, &[]).await.unwrap();
             attached.change(restore_of(bucket, index), None).await.unwrap();
             assert_eq!(site.live_contents().await, earlier, "{how}");
@@ -148,6 +149,9 @@ async fn neither_a_backup_nor_an_interrupted_adoption_passes_for_a_lost_era() {
     let stop = process.hold(|it| it.is_write() && it.key.starts_with("eras/"));
     until_caught(&stop, adopt_with(&process.store(), LIVE, LOCKED)).await;
     assert_eq!(lost_era(&bucket, &recorded).await, None);
+    // Another backup's manifests may replace those that explain the keys.
+    lose_all(&bucket, keys::MANIFESTS);
+    assert_eq!(lost_era(&bucket, &recorded).await, None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -176,4 +180,21 @@ async fn a_lost_head_stays_corrupt_in_a_copy_that_is_adopted_without_the_records
     bucket.lose(&bucket.head_key(&tenant()));
     assert!(owner::attach_with(&bucket.store(), 2, &receipts).await.is_err());
     assert!(head(&adopted(&bucket, 2, 0).await, &[]).await.is_err(), "the earlier head is served");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_not_adopted_in_the_prefix_of_a_rehearsal_that_the_cluster_has_outrun() {
+    for site in [Site::new(1, 1).await, Site::new_without_era(2, 1).await] {
+        let (rehearsal, backup) = (adopted(&site.live, 3, 0).await, backup_of(&site.live, 4).await);
+        write(&site.live, "later").await;
+        let recorded = records_of(&site.live).await;
+        let options = AdoptOptions { recorded: Some(&recorded), ..LOCKED };
+        owner::Backup::of(&site.live).copy_over(&rehearsal);
+        let outcome = adopt_with(&unopened(&rehearsal), LIVE, options).await;
+        assert!(matches!(outcome, Err(BackupError::Label(LabelError::AdoptedTooEarly { .. }))));
+
+        // The same records are no obstacle to a cluster that was restored from an older backup.
+        let restored = adopted(&backup, 5, 0).await;
+        adopt_with(&unopened(&restored), LIVE, options).await.unwrap();
+    }
 }
