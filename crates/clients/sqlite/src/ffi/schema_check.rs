@@ -27,14 +27,24 @@ pub enum Disguise {
     /// For a history that is not known to continue, since two histories count their cookies up alike.
     /// [`reload`] has SQLite parse the present schema under a shifted cookie. At the true cookie it then
     /// prepares its statement again, whether that had succeeded or failed.
-    Shifted { by: u32, has_reloaded: bool },
+    Shifted { by: u32, reload: Reload },
     /// For a lock that has failed. The file is only a header with this cookie.
     Decoy { cookie: u32 },
 }
 
+/// How far SQLite has got with a shifted cookie.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reload {
+    Unaware,
+    /// It has seen the cookie. It defers the reload within a virtual table's constructor, and from 3.55 on
+    /// while a statement that uses the database is running.
+    Wanted,
+    Done,
+}
+
 impl Disguise {
     pub fn shifted() -> Disguise {
-        Disguise::Shifted { by: random_cookie(), has_reloaded: false }
+        Disguise::Shifted { by: random_cookie(), reload: Reload::Unaware }
     }
 
     /// Changes what was read at `offset` of the true file.

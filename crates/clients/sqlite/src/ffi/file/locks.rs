@@ -10,17 +10,18 @@ use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
 use crate::ffi::schema::Schema;
-use crate::ffi::schema_check::{self, Disguise};
-use crate::ffi::{busy_wait, serialize, statement_hook};
+use crate::ffi::schema_check::{self, Disguise, Reload};
+use crate::ffi::{authorizer, busy_wait, serialize, statement_hook};
 use crate::statement::{is_pragma, locks_every_database};
 
 pub(super) unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the parent module.
     unsafe {
         match (*file.cast::<File>()).disguise {
-            Some(Disguise::Shifted { by, has_reloaded }) if level == SQLITE_LOCK_SHARED => {
-                let has_reloaded = has_reloaded || is_reading_a_schema(file);
-                (*file.cast::<File>()).disguise = Some(Disguise::Shifted { by, has_reloaded });
+            Some(Disguise::Shifted { by, reload }) if level == SQLITE_LOCK_SHARED => {
+                let now = if is_reading_a_schema(file) { Reload::Done } else { Reload::Wanted };
+                let reload = reload.max(now);
+                (*file.cast::<File>()).disguise = Some(Disguise::Shifted { by, reload });
                 return SQLITE_OK;
             }
             Some(_) => return SQLITE_IOERR_LOCK,
@@ -109,10 +110,15 @@ unsafe fn on_shared_lock(schema: &Schema) -> c_int {
         if !schema.is_main() {
             statement_hook::install(schema);
         }
-        if settle_schema(schema) {
+        let reload = settle_schema(schema);
+        if reload == Reload::Done {
             return SQLITE_OK;
         }
         unlock(file, SQLITE_LOCK_NONE);
+        if reload == Reload::Wanted && authorizer::is_preparing(schema) == Some(false) {
+            // SQLite ends the statement, reloads the schema, and prepares the statement again.
+            return SQLITE_SCHEMA;
+        }
         let code = with(file, SQLITE_IOERR_LOCK, |_| Err(Failure::SchemaInDoubt));
         schema_check::code_of_refusal(schema, code)
     }
@@ -145,27 +151,32 @@ fn lock_of(level: c_int) -> Lock {
     }
 }
 
-/// For a shared lock that is being granted. Tells whether SQLite will now use no schema of another history.
-unsafe fn settle_schema(schema: &Schema) -> bool {
+/// For a shared lock that is being granted. [`Reload::Done`] means that SQLite will now use no schema of
+/// another history.
+unsafe fn settle_schema(schema: &Schema) -> Reload {
     let (file, own) = (schema.file(), schema.file().cast::<File>());
     // SAFETY: see the parent module. The file is not borrowed while SQLite calls it again.
     unsafe {
         match (*own).guarded.call(SQLITE_IOERR_LOCK, Connection::is_cookie_in_doubt) {
             Ok(true) => {}
-            outcome => return outcome.is_ok(),
+            Ok(false) => return Reload::Done,
+            Err(_) => return Reload::Unaware,
         }
         if !is_reading_a_schema(file) {
             set_disguise(file, Some(Disguise::shifted()));
             let is_checked = schema.control_own_file(FCNTL_RELOAD_SCHEMAS).is_ok();
-            // Within a virtual table's constructor, SQLite defers the reload.
-            let has_reloaded =
-                matches!((*own).disguise, Some(Disguise::Shifted { has_reloaded: true, .. }));
+            let reload = match (*own).disguise {
+                Some(Disguise::Shifted { reload, .. }) if is_checked || reload != Reload::Done => {
+                    reload
+                }
+                _ => Reload::Unaware,
+            };
             set_disguise(file, None);
-            if !is_checked || !has_reloaded {
-                return false;
+            if reload != Reload::Done {
+                return reload;
             }
         }
-        ask(file, Connection::trust_cookie).is_some()
+        ask(file, Connection::trust_cookie).map_or(Reload::Unaware, |()| Reload::Done)
     }
 }
 
