@@ -22,7 +22,7 @@ In that record, the successor could have called the first controller all along.
 | No wait if the claim was made on the same database file, by its inode and time of birth. | Chosen at first, since the file is locked. An independent test then started the successor on a snapshot of the volume, which keeps both. |
 | No wait only if both the file and the URL are the same. | Chosen. A snapshot with the same URL still passes for a restart. |
 
-At first the successor gave up calling after its wait. The same test paused the first controller and resumed it later, so the calls now go on for the whole term, at most 5 s apart.
+At first the successor gave up calling after its wait. The same test paused the first controller and resumed it later, so the calls now go on for the whole term, at most 5 s apart. Its script is `testing/regressions/resumed_controller_is_never_called.py`.
 
 The wait applies only to revocations. An attachment that opens without one follows a released index, or an owner that has reported its end to this leader.
 

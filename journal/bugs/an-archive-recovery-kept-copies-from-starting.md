@@ -19,7 +19,7 @@ was stored, but the settings that went with it were not. An import refused every
 that has just changed timelines needs the signal, and every preparation removes an earlier one. An import refuses only
 links in `pg_tblspc`.
 
-The test is `no_two_copies_of_one_state_share_a_timeline_even_in_another_cluster`.
+The test is `no_two_copies_of_one_state_share_a_timeline_even_in_another_cluster`. The scripts `restore_to_a_change_of_wal_level_never_starts.py` and `export_of_a_copy_does_not_start.py` are in `testing/regressions`.
 
 ## The cost
 
