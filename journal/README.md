@@ -36,6 +36,7 @@ and a *kept page* is a cached one.
 - [Backup and restore](backup-and-restore.md), and [how those tools are fenced](fencing-the-tools.md)
 - [Where a restored cluster's names begin](where-a-restored-cluster-begins.md), and
   [why its keys end in its id](eras.md)
+- [A backup of a cluster with plain keys](backups-of-plain-keys.md)
 - [Upgrading a bucket to numbered indexes](upgrade.md)
 - [The object store verifies every upload](upload-checksums.md)
 - [Refusals, permissions and credentials](deploying.md)
@@ -127,6 +128,7 @@ and a *kept page* is a cached one.
 - [Where the time of a takeover goes](takeover-timeline.md), and [resending sooner](resending-sooner.md)
 - [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
 - [There is one leader, and one owner who answers](one-leader.md)
+- [A lone controller is stopped before its successor takes over](stopping-a-replaced-lone-controller.md)
 - [A planned change loses nothing](planned-changes.md)
 - [A planned move is one commit](one-commit-moves.md)
 - [A request has one meaning](one-meaning-for-a-request.md), and
@@ -137,6 +139,9 @@ and a *kept page* is a cached one.
 ## PostgreSQL
 
 - [Unmodified PostgreSQL runs on a file system in a tenant](postgres.md)
+- [It writes page images again](postgres-page-images.md)
+- [Its primary has a lease](postgres-lease.md), which a watchdog enforces
+- [A copy is prepared before any server runs on it](postgres-copies.md)
 - [An append can flush](append-and-flush.md)
 
 ## SQLite
@@ -147,6 +152,7 @@ and a *kept page* is a cached one.
 - [Writers take turns](sqlite-group-commit.md), and
   [read only durable commits](sqlite-reads-only-durable-commits.md)
 - [SQLite confirms only durable commits](sqlite-confirms-only-durable-commits.md)
+- [What SQLite reads while it ignores errors is fetched within the lock](sqlite-ignored-errors.md)
 - [Several SQLite libraries in one process](sqlite-several-libraries.md)
 - [Prefetching](sqlite-prefetch.md)
 - [Web applications: caches, outages and restores](sqlite-applications.md)

@@ -19,6 +19,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An index that was set back gave a replaced owner a lease](set-back-index-gave-a-lease.md)
 - [A commit was lost to a rollback during a takeover](commit-lost-to-a-rollback-during-a-takeover.md)
 - [One index that the store did not answer for kept all of a server's routes unconfirmed](one-index-kept-all-routes-unconfirmed.md)
+- [A server's former process took a move that was meant for its replacement](a-replaced-process-took-a-move.md)
+- [A target that finished a move by itself acknowledged unsaved WAL](a-successor-showed-early-wal-unsaved.md)
 
 ### Clients
 
@@ -50,6 +52,11 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A wrong certificate replaced a good one](a-wrong-certificate-replaced-a-good-one.md)
 - [A client with one URL waited for its whole deadline at a frozen leader](a-call-waited-at-a-frozen-leader.md)
 - [The writer never got its log through a slow path that buffers](log-never-passed-a-slow-proxy.md)
+- [`tidewell append` could not drop pages on a full tenant](a-commands-drop-was-refused-as-full.md)
+- [A list of changed pages omitted a page](a-list-of-changed-pages-omitted-a-page.md)
+- [An append's flush was silently dropped](an-appends-flush-was-dropped.md)
+- [A writer was told `conflict` for WAL that was saved](saved-wal-was-a-conflict.md)
+- [The marks reported a horizon that reads had left](the-marks-were-behind-a-read.md)
 
 ### The controller
 
@@ -94,6 +101,52 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - No bug: a removal that had never been answered ended 24 s after its server had registered again, and the server could then not be filled. An unanswered removal goes on, through a restart too, until a fill
   calls it off, and a removed server must be started again. The fill came only after the removal had ended. A removal that nobody waits for is ended between two rounds of moves, and a round for
   another server's fill was under way. `a_removal_that_is_under_way_outlasts…` in `placement::tests::balance` has the rules.
+- [A lost server could not be removed while it was handing a tenant over](a-hand-over-blocked-a-removal.md)
+- [A branch with 1,000 kept states never expired](a-much-restored-branch-never-expired.md)
+- [A reset gave the branch its parent's retention](a-reset-took-the-parents-retention.md)
+- [A branch that was restored from a backup could not be prolonged](a-restored-branch-was-no-branch.md)
+- [A second reset reported the first one's success](a-second-reset-joined-the-first.md)
+- [Two resets that named each other's branch stopped both](crossed-resets-stopped-both-branches.md)
+- [Servers and controllers of two versions formed a cluster](programs-of-two-versions-formed-a-cluster.md)
+- [Resets used up the parent's 1,000 branches](resets-used-up-the-parents-branches.md)
+- [`tenant branch` failed on a parent whose horizon moved](the-branch-command-lost-to-the-horizon.md)
+
+### PostgreSQL
+
+- [An archive recovery kept copies from starting](an-archive-recovery-kept-copies-from-starting.md)
+- [Logical replication skipped commits after a restore](logical-replication-skipped-commits-after-a-restore.md)
+- [A blocked write could outlive its mount](a-blocked-write-outlived-its-mount.md)
+- [A branch after a rollback never started](a-branch-after-a-rollback-never-started.md)
+- [A copy used its original's slot](a-copy-used-its-originals-slot.md)
+- [A crash in a checkpoint lost a prepared transaction](a-crash-in-a-checkpoint-lost-a-prepared-transaction.md)
+- [Freeing a dropped table stopped all commits](a-drop-stopped-postgres-commits.md)
+- [A failing start fenced the primary](a-failing-start-fenced-the-primary.md)
+- [A full tenant takes no PostgreSQL](a-full-tenant-takes-no-postgres.md)
+- [A hangup killed PostgreSQL](a-hangup-killed-postgres.md)
+- [A kill after dropping a BRIN index ended the database](a-kill-after-dropping-a-brin-index-ended-the-database.md)
+- [A rate limit stopped PostgreSQL](a-rate-limit-stopped-postgres.md)
+- [A replaced PostgreSQL went on answering](a-replaced-postgres-went-on-answering.md)
+- [A standby restarted for ever](a-standby-restarted-for-ever.md)
+- [A standby was torn by a power cut](a-standby-was-torn-by-a-power-cut.md)
+- [A standby's copy lacked commits](a-standbys-copy-lacked-commits.md)
+- [A takeover never won against a busy primary](a-takeover-never-won-against-a-busy-primary.md)
+- [An import dropped the settings](an-import-dropped-the-settings.md)
+- [An import was served in the wrong order](an-import-was-served-in-the-wrong-order.md)
+- [An interrupted export left a hidden copy](an-interrupted-export-left-a-hidden-copy.md)
+- [Cleaning `TMPDIR` deleted the database](cleaning-tmpdir-deleted-the-database.md)
+- [Copies of PostgreSQL shared a timeline](copies-of-postgres-shared-a-timeline.md)
+- [One damaged byte ended PostgreSQL's recovery early](damaged-wal-ended-postgres-recovery.md)
+- [The parts of a direct write to PostgreSQL's mount came out of order](direct-writes-came-out-of-order.md)
+- [Flags overrode a copy's preparation](flags-overrode-a-copys-preparation.md)
+- [PostgreSQL could read the admin token](postgres-could-read-the-admin-token.md)
+- [PostgreSQL's command did not name an outage of the bucket](postgres-did-not-name-an-outage.md)
+- [PostgreSQL inherited the bucket's keys](postgres-inherited-the-buckets-keys.md)
+- [PostgreSQL kept its timeline in a new cluster](postgres-kept-its-timeline-in-a-new-cluster.md)
+- [PostgreSQL lost its user's groups](postgres-lost-its-users-groups.md)
+- [`syncfs` on PostgreSQL's mount did not wait for the bucket](syncfs-did-not-wait-for-the-bucket.md)
+- [PostgreSQL's temporary files used up the command's descriptors](temporary-files-used-up-descriptors.md)
+- [The past confirmed writes](the-past-confirmed-writes.md)
+- [PostgreSQL's undurable pages took twice their memory](undurable-pages-took-twice-their-memory.md)
 
 ### SQLite
 
@@ -124,6 +177,22 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An exclusive SQLite connection confirmed commits that had no effect](exclusive-commit-had-no-effect.md)
 - [An exclusive SQLite connection failed every read once the horizon had passed its snapshot](sqlite-snapshot-expired-for-good.md)
 - [SQLite refuses two things in a tenant that it allows in a file](sqlite-refuses-two-things-that-a-file-allows.md) (given up)
+- [SQLite 3.55 failed twice after a restore](sqlite-3-55-failed-twice-after-a-restore.md)
+- [A backup succeeded with a decoy, or never followed a restore](sqlite-backup-copied-the-decoy.md)
+- [A commit in doubt landed after the program had looked for it](sqlite-commit-landed-after-the-look.md)
+- [A deleted tenant kept the other databases of a connection unreadable](sqlite-deleted-neighbour-stopped-a-connection.md)
+- [Under an authorizer that denies pragmas, a committed table was "no such table"](sqlite-denied-a-table-under-an-authorizer.md)
+- [A commit in doubt kept its connection from reading a full tenant](sqlite-doubt-made-a-full-tenant-unreadable.md)
+- [An attached past stopped the other databases after a restore](sqlite-ended-past-stopped-its-neighbours.md)
+- [SQLite said "no such table" when only its header could not be fetched](sqlite-ignored-a-failed-read-of-the-header.md)
+- [`PRAGMA table_list` counted no columns in an outage](sqlite-listed-a-view-without-columns.md)
+- [A connection to the past outlived its token and its tenant](sqlite-past-outlived-its-tenant.md)
+- [A program that replaced both hooks read an old snapshot](sqlite-replaced-hooks-kept-a-snapshot.md)
+- [`sqlite3_serialize` succeeded with pages of zeros](sqlite-serialized-zeros.md)
+- [One customer's SQL could use another's token file](sqlite-statement-chose-a-token-file.md)
+- [SQLite took an unreachable page for a damaged one](sqlite-took-an-outage-for-damage.md)
+- [The extension could undo `sqlite3_interrupt`](sqlite-undid-an-interrupt.md)
+- [Two kinds of writer waited out an outage of the store](sqlite-writers-waited-out-an-outage.md)
 
 ### The store's answers
 
@@ -183,6 +252,23 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Four small bugs around restores: a refused creation, a name that comes back late, a slow acceptance and an earlier label](four-small-ones-around-restores.md) (in code that has since been replaced)
 - [A later format was called corrupt](later-format-called-corrupt.md)
 - [A new cause of throttling broke earlier clients](a-new-cause-broke-earlier-clients.md)
+- [A backup copied a shared layer once for each branch](a-backup-copied-a-layer-for-each-branch.md)
+- [Another cluster's backup overwrote an upgraded cluster](a-backup-overwrote-an-upgraded-cluster.md)
+- [A forced restore gave a tenant another cluster's id](a-forced-restore-took-the-sources-id.md)
+- [A lost record of eras set every tenant back](a-lost-era-set-tenants-back.md)
+- [A move of a name's next tenant cut a purge short](a-move-cut-a-purge-short.md)
+- [A paused backup spoiled a later run](a-paused-backup-spoiled-a-later-run.md)
+- [A purge left the states that resets had replaced](a-purge-left-what-a-reset-replaced.md)
+- [A receipt died with its owner while the leader was down](a-receipt-died-while-the-leader-was-down.md)
+- [A scrub missed a damaged record of eras](a-scrub-missed-a-damaged-record-of-eras.md)
+- [A restore from a backup that did not answer stopped the live tenant](a-silent-backup-stopped-the-live-tenant.md)
+- [An adoption hid a lost commit](an-adoption-hid-a-lost-commit.md)
+- [An adoption succeeded, and the cluster was empty](an-adoption-made-an-empty-cluster.md)
+- [A restored cluster deleted a branch by a lifted expiry](an-adoption-revived-a-lifted-expiry.md)
+- [An adoption served a purged tenant in place of an imported one](an-adoption-served-a-purged-tenant.md)
+- [A backup whose layers were archived kept the live tenant down](an-archived-backup-kept-the-live-tenant-down.md)
+- [A purged parent's later WAL stayed in a branch of 0.2.0](purged-wal-stayed-in-an-old-branch.md)
+- [The upgrade believed another cluster's oldest records](the-upgrade-believed-the-first-versions-records.md)
 
 ### Clocks and power cuts
 
@@ -241,6 +327,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - Bodies that the controller discards for tenants could keep a server from registering. [The fix for trickled frames](trickled-frames-kept-the-budget.md) charges nothing for them, as `bodies_that_the_controller_discards…` shows.
 - One token could keep all of a controller's connections, idle. [The fix for idle connections](connections-kept-their-buffers.md) bounds those, and they make way for newcomers, as `a_tenant_cannot_keep_a_large_port_full…` shows.
 - A connection ran all the small appends in its inbox at once, whatever was left of its turn. [The fix for untaken refusals](untaken-refusals-spent-the-read-budget.md) ends such a turn too, as `a_connection_yields_its_thread_in_the_midst_of_many_small_appends` in `fuzz/src/served.rs` shows.
+- [A forged token used an expired token's rights](a-forged-token-used-an-expired-ones-rights.md)
+- [`token issue` quietly made tokens without an id](a-token-quietly-named-no-id.md)
+- [Controllers could not authenticate to etcd](etcd-took-anybody.md)
+- [Tenants with unfinished appends shut out another's append](unfinished-appends-shut-out-another.md)
 
 ### Memory
 
@@ -278,6 +368,9 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [One tenant's slow reads kept flushed memtables, and held every other tenant's appends](slow-reads-kept-memtables.md)
 - [A cut that waited for the store kept the overdraft from other tenants](a-waiting-cut-kept-the-overdraft.md)
 - [A flush met a directory that was growing, and left two meters wrong](a-flush-met-a-growing-directory.md)
+- [A freed buffer's call could outlive its arena](a-buffer-outlived-its-arena.md)
+- [An administrator's large answers passed the memory budget](an-administrators-answers-passed-the-memory-budget.md)
+- [The open spill segment was read without its checksum](the-open-spill-segment-had-no-check.md)
 
 ### The local disk
 
@@ -327,6 +420,9 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Compactions took more memory than they counted for](compactions-took-more-than-they-counted-for.md)
 - [Huge deltas above a damaged layer held the log](huge-deltas-above-damage-held-the-log.md)
 - [While the store refused all layers, depth had no bound](a-refusal-of-all-layers-let-depth-grow.md)
+- [A page was readable before its audit](a-page-was-read-before-its-audit.md)
+- [The audit refused sound images](the-audit-refused-sound-images.md)
+- [The simulation demanded images of an import](the-simulation-demanded-images-of-an-import.md)
 
 ### Planned changes, requests, leaders, tools and snapshots
 
