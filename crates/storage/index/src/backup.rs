@@ -41,7 +41,7 @@ pub use self::witness::{ConfirmedHead, Witness};
 use crate::index::Succession;
 use crate::keys;
 use crate::label::{
-    ERAS, LABELS, Label, LabelError, find_label, has_keys, label_as_backup, read_label,
+    ERAS, LABELS, Label, LabelError, find_label, has_keys, label_as_backup, normal_url, read_label,
 };
 use crate::name_key::list_names_by_any_key;
 
@@ -280,7 +280,18 @@ fn lies_among_keys_of(inner: &str, outer: &str) -> bool {
         keys::MANIFESTS,
         keys::ANNOUNCED,
     ];
-    let inner = format!("{inner}/");
-    let outer = outer.trim_end_matches('/');
-    folders.iter().any(|folder| inner.starts_with(&format!("{outer}/{folder}")))
+    let (inner, outer) = (normal_url(inner), normal_url(outer));
+    folders.iter().any(|folder| inner.starts_with(&format!("{outer}{folder}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::lies_among_keys_of;
+
+    #[test]
+    fn no_spelling_hides_that_a_prefix_lies_among_a_buckets_keys() {
+        assert!(lies_among_keys_of("s3://b//objects", "s3://b"));
+        assert!(lies_among_keys_of("s3://b/live/index/shop", "s3://b//live/"));
+        assert!(!lies_among_keys_of("s3://b//objects2", "s3://b"));
+    }
 }

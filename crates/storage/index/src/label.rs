@@ -81,7 +81,7 @@ impl Label {
     fn new(store: &Store, url: &str, name: Option<&str>) -> Label {
         Label {
             id: ClusterId(store.nonce()),
-            url: normal_url(url).to_owned(),
+            url: url.trim_end_matches('/').to_owned(),
             name: name.map(str::to_owned),
             endpoints: store.endpoint().into_iter().map(str::to_owned).collect(),
             is_backup: false,
@@ -119,7 +119,7 @@ impl Label {
 
     /// Whether `url` is the cluster's bucket, or for a backup the bucket that it copies.
     pub(crate) fn has_url(&self, url: &str) -> bool {
-        self.url == normal_url(url)
+        normal_url(&self.url) == normal_url(url)
     }
 
     /// Fails if the label was written for another bucket than `url`, as in a copy or a backup, or
@@ -424,8 +424,10 @@ fn key_of(number: u64) -> String {
     keys::numbered(LABELS, number)
 }
 
-fn normal_url(url: &str) -> &str {
-    url.trim_end_matches('/')
+/// A text that is equal for all spellings of a store's URL, and ends in a slash. The store ignores a
+/// slash before or after the prefix, and a label keeps the spelling that it was made with.
+pub(crate) fn normal_url(url: &str) -> String {
+    url.split('/').filter(|segment| !segment.is_empty()).flat_map(|it| [it, "/"]).collect()
 }
 
 pub(crate) fn request(operation: Operation, key: &str) -> Request<'_> {

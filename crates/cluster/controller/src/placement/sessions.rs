@@ -49,8 +49,10 @@ impl Placement {
     fn objection_to(&self, Register { cluster, store, .. }: &Register) -> Option<String> {
         let own = self.policy.cluster_id;
         let named = self.policy.store.as_deref().filter(|url| !url.is_empty());
-        match named.map(|url| url.trim_end_matches('/')) {
-            Some(right) if right != store.trim_end_matches('/') => {
+        // The store ignores a slash before or after the prefix.
+        let segments = |url| str::split(url, '/').filter(|segment| !segment.is_empty());
+        match named {
+            Some(right) if segments(right).ne(segments(store)) => {
                 Some(format!("{store} is not the cluster's bucket, which is {right}"))
             }
             _ => (*cluster != own).then(|| {

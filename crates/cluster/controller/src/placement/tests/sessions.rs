@@ -96,6 +96,14 @@ fn a_server_of_another_cluster_or_bucket_is_refused() {
 }
 
 #[test]
+fn a_server_may_spell_the_clusters_bucket_in_another_way() {
+    let mut world = World::new(0);
+    let run = world.registration(0, 1);
+    world.placement.policy.store = Some("s3://bucket//live".into());
+    world.admit(&Register { store: "s3://bucket/live/".into(), ..run }).unwrap();
+}
+
+#[test]
 fn a_lost_attachment_is_made_again_above_the_index_and_only_once() {
     let mut world = World::with_a(1);
     world.lose(0, &a());

@@ -6,6 +6,7 @@ mod ids;
 mod provenance;
 mod relabelling;
 mod runs;
+mod spellings;
 
 use tidewell_index::{
     AdoptOptions, Header, Membership, adopt_with, check_label, read_label, upgrade,
