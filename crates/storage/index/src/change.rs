@@ -216,6 +216,12 @@ pub(crate) fn check_has_tenant(header: &Header) -> Result<(), Error> {
     }
 }
 
+/// A restore takes back no limit, and lets neither history expire sooner than it would have.
+fn settings_after_restore(replaced: &Header, source: &Header) -> TenantSettings {
+    let retention = replaced.settings.retention.covering(source.settings.retention);
+    TenantSettings { retention, ..replaced.settings }
+}
+
 fn nothing_to_undelete(header: &Header) -> Error {
     Error::no_such_tenant(format!("no such deleted tenant {} is still kept", header.tenant()))
 }
@@ -280,7 +286,7 @@ impl Attached {
                         header: index.header(),
                         named_until_unix_ms,
                     };
-                    header.succession = self.succession_by_force(last_known.as_ref(), source);
+                    self.keep_tenant_by_force(&mut header, last_known.as_ref(), source);
                 }
                 let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
                 (header, map)
@@ -339,9 +345,7 @@ impl Attached {
         let mut next = previous.next().with_tenant_of(tenant);
         next.state = state;
         if previous.state == IndexState::Live && state == IndexState::Live {
-            // A restore takes back no limit, and lets neither history expire sooner than it would have.
-            let retention = previous.settings.retention.covering(tenant.settings.retention);
-            next.settings = TenantSettings { retention, ..previous.settings };
+            next.settings = settings_after_restore(previous, tenant);
         } else {
             // A tenant that comes back must not be deleted again at once, nor a branch with its parent.
             next.settings.expires_unix_ms = None;

@@ -1,4 +1,4 @@
-//! Finds the id and the kept states that a forced change can go on with (rule 15).
+//! Finds the id, the settings and the kept states that a forced change can go on with (rule 15).
 //!
 //! Force gives up the states of the name's last tenant, and spares its earlier tenants. The head's
 //! list may be unreadable, and lost indexes may have expired a state and deleted its objects. So the
@@ -10,7 +10,7 @@
 use tidewell_store::{ReadError, Store, Version};
 use tidewell_types::IndexState;
 
-use super::ChangeError;
+use super::{ChangeError, settings_after_restore};
 use crate::attach::Attached;
 use crate::commit::{CommitError, encode_checked, settle};
 use crate::errors::{IndexError, Required};
@@ -36,13 +36,14 @@ impl Attached {
         Some(self.store.retry_forever(|| unless_damaged(read_newest())).await?.header)
     }
 
-    /// Which tenant the name has after a forced restore. It keeps the tenant of `last_known`, as a sound
-    /// name would. It takes the id of the source only if that is known to be this cluster's.
-    pub(super) fn succession_by_force(
+    /// Gives `next`, the index of a forced restore, the tenant and the settings of `last_known`, as a
+    /// sound name would keep them. It takes the id of the source only if that is known to be this cluster's.
+    pub(super) fn keep_tenant_by_force(
         &self,
+        next: &mut Header,
         last_known: Option<&Header>,
         RestoreSource { store, header: source, named_until_unix_ms }: RestoreSource<'_>,
-    ) -> Succession {
+    ) {
         let (previous, now_ms) = (self.header(), self.now_ms());
         let era = self.store.eras().last_cluster();
         let is_own = named_until_unix_ms.is_none()
@@ -53,7 +54,13 @@ impl Attached {
             });
         // A source that is newer may show that the lost indexes gave the name to another tenant.
         let is_outdated = |known: &Header| is_own && source.number > known.number;
-        match last_known.filter(|known| known.state == IndexState::Live && !is_outdated(known)) {
+        let kept = last_known.filter(|it| it.state == IndexState::Live && !is_outdated(it));
+        if let Some(known) = kept {
+            next.settings = settings_after_restore(known, source);
+            // A lost index may have put the expiry off, and a repaired tenant must not be deleted at once.
+            next.settings.expires_unix_ms.take_if(|expiry| expiry.get() <= now_ms);
+        }
+        next.succession = match kept {
             Some(known) => match named_until_unix_ms.filter(|_| known.would_import(source)) {
                 Some(until) => known.succession.importing(source.succession, until, now_ms),
                 None => known.succession,
@@ -65,7 +72,7 @@ impl Attached {
                 named_unix_ms: now_ms,
                 ..Succession::default()
             },
-        }
+        };
     }
 
     /// The states of earlier tenants that are still whole, however long it takes to tell. Those of

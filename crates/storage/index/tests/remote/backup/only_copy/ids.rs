@@ -1,7 +1,10 @@
 //! A forced restore never gives a tenant the id of another, which would share their tokens.
+//! Nor does it take the tenant's settings back.
+
+use std::num::NonZeroU64;
 
 use tidewell_index::TenantChange;
-use tidewell_types::TenantId;
+use tidewell_types::{TenantId, TenantSettings};
 
 use super::*;
 
@@ -65,5 +68,23 @@ async fn a_tenant_of_which_no_index_is_left_gets_its_id_back_from_its_own_backup
         let (own, restore) = (id_of(&site).await, restore_from_backup(&site).await);
         let loss = if is_another_tenant_left { next.to_string() } else { "everything".into() };
         assert_eq!(id_after(&site, &loss, restore).await, own);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_restore_keeps_the_last_known_settings_but_no_expiry_that_has_passed() {
+    for (loss, has_passed) in [("damaged head", false), ("head", false), ("head", true)] {
+        let site = Site::new(1, 1).await;
+        site.back_up().await;
+        let expiry = NonZeroU64::new(if has_passed { 1 } else { 1 << 50 });
+        let mut settings = TenantSettings { expires_unix_ms: expiry, ..TenantSettings::default() };
+        settings.layer_bytes = Some(1 << 22);
+        for _ in 0..2 {
+            let edit = Edit { settings: Some(settings), ..Edit::default() };
+            site.owner.lock().await.commit(edit).await.unwrap();
+        }
+        id_after(&site, loss, restore_from_backup(&site).await).await;
+        settings.expires_unix_ms = expiry.filter(|_| !has_passed);
+        assert_eq!(head(&site.live, &[]).await.unwrap().settings, settings, "{loss}");
     }
 }
