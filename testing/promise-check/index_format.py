@@ -131,7 +131,7 @@ def parse_root(data):
     # Usage, limits, succession and origin.
     for _ in range(sum(n for flag, n in {16: 3, 32: 4, 64: 2, 128: 1}.items() if flags & flag)):
         r.varint()
-    r.take(8 if flags & 256 else 0)  # the tenant's id
+    root["id"] = r.take(8).hex() if flags & 256 else None
     [r.varint() for _ in range(flags & 512 and 2 * r.varint())]  # the gaps in its history
     r.take(4 if flags & 1024 else 0)  # the successor
     flags & 2048 and r.varint()  # when the tenant got its name
