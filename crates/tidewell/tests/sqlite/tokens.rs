@@ -122,10 +122,14 @@ async fn a_token_that_can_only_read_does_not_look_past_a_commit_in_doubt() {
     assert!(shell.answer().await.unwrap_err().contains("disk I/O error"));
     shell.fails("SELECT n FROM t;", REFUSED).await;
 
-    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
-    let looks =
-        async || shell.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "1")).is_ok();
-    eventually("the commit was finished", looks).await;
+    let name = issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    // The renewal may come in time for the commit, or only for the fence that keeps it out.
+    let mut seen = None;
+    let looks = async || shell.run("SELECT n FROM t;").await.map(|n| seen = Some(n)).is_ok();
+    eventually("the commit was settled", looks).await;
+    let mut other = rig.open(&name).await;
+    let last = other.ok("CREATE TABLE later (n); SELECT n FROM t;").await;
+    assert_eq!(seen, Some(last), "the look was not final");
 }
 
 #[tokio::test]
