@@ -28,7 +28,8 @@ const DETACH_SUBSCRIPTIONS: &str = "WITH detached AS (\
         FOR UPDATE SKIP LOCKED) RETURNING oid) \
     SELECT (oid IN (TABLE detached))::text || ' ' || subname FROM pg_subscription \
     WHERE subenabled OR subslotname IS NOT NULL";
-const NO_SUBSCRIBERS: &str = "\nmax_logical_replication_workers = '0'\n";
+/// While a copy has this file, no subscription runs, and each start tries again to detach them.
+const UNDETACHED_FILE: &str = "tidewell_undetached_subscriptions";
 
 /// The past is a standby that follows nothing, since only a standby refuses every write.
 const FROZEN: [&str; 9] = [
@@ -81,6 +82,9 @@ impl Lineage {
     pub async fn prepare(self, supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
         files.remove_file(ORIGIN_FILE)?;
         match self {
+            Lineage::Same if has_undetached(files).await? && !is_standby(files).await? => {
+                return recover_and_detach(supervisor, files).await;
+            }
             Lineage::Same => return Ok(()),
             // It gets from its source again what the restore has taken back, on the same timeline.
             Lineage::Restored if is_standby(files).await? => return Ok(()),
@@ -114,14 +118,20 @@ impl Lineage {
     /// Returns the settings that the postmaster needs.
     pub async fn before_each_start(self, files: &FileSystem) -> Result<Vec<&'static str>> {
         if self != Lineage::Past {
-            return Ok(Vec::new());
+            let must_stop = has_undetached(files).await?;
+            return Ok(Vec::from_iter(must_stop.then_some("max_logical_replication_workers=0")));
         }
         files.append_to_file("standby.signal", b"").await?;
         Ok([&OWN_WAL_ONLY[..], &FROZEN].concat())
     }
 }
 
+async fn has_undetached(files: &FileSystem) -> Result<bool> {
+    Ok(files.read_file(UNDETACHED_FILE).await?.is_some())
+}
+
 async fn recover_and_detach(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
+    let mut is_any_locked = false;
     for line in recover_and_query(supervisor, files, ANY_DATABASE, DETACH_SUBSCRIPTIONS).await? {
         match line.split_once(' ').context("PostgreSQL has given no subscription's name")? {
             ("true", name) => tracing::warn!(
@@ -129,13 +139,17 @@ async fn recover_and_detach(supervisor: &Supervisor<'_>, files: &FileSystem) -> 
                  gone on from this state; the publisher still has the slot"
             ),
             (_, name) => {
-                files.append_to_file("postgresql.auto.conf", NO_SUBSCRIBERS.as_bytes()).await?;
+                is_any_locked = true;
                 tracing::warn!(
-                    "a prepared transaction has locked the subscription {name}, so all are stopped by \
-                     max_logical_replication_workers=0; disable it and clear its slot_name first"
+                    "a prepared transaction has locked the subscription {name}, so none runs; \
+                     end that transaction, and start again"
                 );
             }
         }
+    }
+    match is_any_locked {
+        true => files.append_to_file(UNDETACHED_FILE, b"").await?,
+        false => files.remove_file(UNDETACHED_FILE)?,
     }
     Ok(())
 }

@@ -119,15 +119,22 @@ async fn no_copy_uses_a_publishers_slot_and_no_subscriber_skips_a_restored_publi
 #[tokio::test]
 async fn a_restore_starts_without_subscribing_while_a_prepared_transaction_has_locked_a_subscription()
  {
-    let (rig, server) = (Rig::new(Site::new(1).await), "shop -c max_prepared_transactions=1");
+    let rig = Rig::new(Site::new(1).await);
+    let server = "shop -c max_prepared_transactions=1 -c max_logical_replication_workers=3";
     let postgres = rig.start(server).await;
     let set_up = "CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false)
         BEGIN; ALTER SUBSCRIPTION feed SET (binary); PREPARE TRANSACTION 'change'";
     postgres.sql(set_up).await;
     postgres.stop().await;
     rig.shell().text("tenant restore shop --at now").await;
+    rig.start(server).await.stop().await;
     let restored = rig.start(server).await;
     let workers = "COMMIT PREPARED 'change'\nSHOW max_logical_replication_workers";
     assert_eq!(restored.sql(workers).await, "0");
     restored.stop().await;
+
+    let detached = rig.start(server).await;
+    assert_eq!(detached.sql("SELECT count(subslotname) FROM pg_subscription").await, "0");
+    assert_eq!(detached.sql("SHOW max_logical_replication_workers").await, "3");
+    detached.stop().await;
 }
