@@ -18,6 +18,9 @@ Sending every list in pieces was not chosen. It would cover only lists of layers
 
 The same case now peaks at 1,712 MB, from 1,529. It sends 94 of the lists and refuses the rest.
 
+An independent test of this fix found that held appends on a server without keys then kept an operator's lists out. Up to 5 MiB of those answers
+may now use the sixteenth that appends leave free, which `an_administrators_held_appends_leave_room_for_its_modest_answer` shows.
+
 ## The test
 
 `an_administrators_untaken_answers_get_half_of_the_budget_and_stop_no_internal_call`, in `auth/tests/answers.rs`.

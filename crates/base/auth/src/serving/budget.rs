@@ -325,7 +325,14 @@ impl BudgetLease {
         let share = self.caller.as_ref().and_then(|caller| accounts.callers.get(caller));
         let own = share.map_or(self.bytes, |share| share.bytes) + needed;
         let caller = self.caller.as_ref().unwrap_or(&CallerId::ADMIN);
-        let bytes = accounts.grant(caller, self.bytes, needed, own).ok_or_else(refusal)?;
+        // Nothing can displace an administrator's appends, so its answers may use what those leave free.
+        let may_use_reserve = self.caller == Some(CallerId::ADMIN)
+            && own <= MODEST_BYTES
+            && accounts.used + needed + own + accounts.cut <= accounts.limit;
+        let bytes = match may_use_reserve {
+            true => needed,
+            false => accounts.grant(caller, self.bytes, needed, own).ok_or_else(refusal)?,
+        };
         self.advance_bytes = bytes - needed;
         accounts.used += bytes;
         self.bytes += bytes;

@@ -145,3 +145,14 @@ async fn fifty_unfinished_appends_leave_room_for_another() {
     lease_of(&budget, "calm").grow(4 << 20).unwrap();
     assert_eq!(leases.iter().filter(|lease| lease.eviction.is_cancelled()).count(), 1);
 }
+
+#[test]
+fn an_administrators_held_appends_leave_room_for_its_modest_answer() {
+    let (budget, token) = (Budget::new(192 << 20), CancellationToken::new);
+    let hold = || {
+        let mut lease = budget.lease(&CallerId::ADMIN, token());
+        lease.grow(512 << 10).ok().map(|()| lease)
+    };
+    let _held = Vec::from_iter(std::iter::from_fn(hold));
+    assert_eq!(budget.lease_for_answer(&CallerId::ADMIN, token()).grow(1 << 20), Ok(()));
+}
