@@ -18,6 +18,8 @@ the first page fails for the reason that the lock did, and so does `sqlite3_seri
 
 To show an empty database would have needed no kept pages. But a name without a schema could then silently mean a table of a later database.
 
+A second independent test found that a pragma without a database's name, such as `table_info`, locks all databases too. It now counts among those purposes.
+
 ## The test
 
 `a_past_that_has_ended_stops_no_other_database_and_gives_no_rows`, in `crates/tidewell/tests/sqlite/unreadable.rs`.

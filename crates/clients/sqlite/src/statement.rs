@@ -11,10 +11,12 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
-/// Whether this may lock databases that it does not name, as `BEGIN IMMEDIATE` and `DROP … IF EXISTS` do.
+/// Whether this may lock databases that it does not name, as `BEGIN IMMEDIATE`, `DROP … IF EXISTS` and
+/// a pragma without a database's name do.
 pub fn locks_every_database(mut sql: &[u8]) -> bool {
     let word = take_word(&mut sql);
-    word.eq_ignore_ascii_case(b"begin") || word.eq_ignore_ascii_case(b"drop")
+    let is = |it: &[u8]| word.eq_ignore_ascii_case(it);
+    is(b"begin") || is(b"drop") || is(b"pragma") && !sql.contains(&b'.')
 }
 
 pub fn checks_integrity(sql: &[u8]) -> bool {

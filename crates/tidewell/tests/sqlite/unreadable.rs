@@ -320,7 +320,7 @@ run = lambda db, sql: outcome(lambda: db.executescript(sql) and "ok")
 for db in connections:
     ask(db, "SELECT * FROM main.t")
     print(run(db, "BEGIN IMMEDIATE; INSERT INTO main.t VALUES (2); COMMIT"), end=", ")
-    for sql in "BEGIN; CREATE TABLE draft(x); ROLLBACK", "VACUUM", "DROP TABLE IF EXISTS draft":
+    for sql in "BEGIN; CREATE TABLE draft(x); ROLLBACK", "VACUUM", "DROP TABLE IF EXISTS draft", "PRAGMA table_info(t)":
         print(run(db, sql), ask(db, "SELECT count(*) FROM main.t"), end=", ")
     print()
     for begin in "", "BEGIN IMMEDIATE":
@@ -332,7 +332,7 @@ for db in connections:
     print(ask(db, "PRAGMA past.user_version"), "restore" in ask(db, "PRAGMA past.tidewell_error"))
 "#;
     let refusals = "disk I/O error, unable to serialize 'past', ".repeat(2);
-    let each = format!("ok, ok 2, ok 2, ok 2, \n{refusals}disk I/O error True");
+    let each = format!("ok, ok 2, ok 2, ok 2, ok 2, \n{refusals}disk I/O error True");
     assert_eq!(run(PROGRAM).await, format!("{each}\n{each}"));
 }
 
