@@ -30,6 +30,10 @@ its recovery. The command now compares those and a standby's limits with the sto
 `max_prepared_transactions` has been lowered. That test is
 `a_start_whose_settings_are_too_low_for_the_database_spares_the_running_server`.
 
+A third test found that the command repeated its check for as long as the horizon overtook the private copy, which a busy primary of a
+tenant without history always does. The check is now made once, and the start goes on with a warning if it was overtaken.
+`testing/regressions/takeover_never_begins_without_history.py` shows that.
+
 ## The cost
 
 A takeover or a start after a crash takes about 0.15 s longer, and any other about 0.04 s, on a busy machine. The

@@ -174,7 +174,7 @@ async fn check_stored(
     client: &Client,
     options: &Options,
 ) -> Result<bool> {
-    at_newest_state(async || {
+    let check = async {
         let files = open_past(client, options, Point::Newest).await?;
         let major_version = supervisor.installation.major_version;
         let here = installation::label_here(&client.tenant(&options.tenant), major_version).await?;
@@ -185,20 +185,21 @@ async fn check_stored(
             capacity::check(supervisor, &files).await?;
         }
         collation::check(supervisor, &files).await
-    })
-    .await
+    };
+    match check.await {
+        // A busy primary would overtake every further try too.
+        Err(why) if is_below_horizon(&why) => {
+            tracing::warn!("{} keeps too little history to try this start first", options.tenant);
+            Ok(false)
+        }
+        outcome => outcome,
+    }
 }
 
-/// Repeats a look at the newest state if the horizon passes it meanwhile, as it may in a tenant that
-/// keeps no history.
-async fn at_newest_state<T>(look: impl AsyncFn() -> Result<T>) -> Result<T> {
-    loop {
-        let outcome = look().await;
-        match outcome.as_ref().err().and_then(|why| why.downcast_ref()) {
-            Some(Error::Refused(why)) if why.code == ErrorCode::BelowHorizon => {}
-            _ => return outcome,
-        }
-    }
+/// Whether the horizon has passed the newest state during a look at it, as it may in a tenant that keeps
+/// no history.
+fn is_below_horizon(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(Error::Refused(why)) if why.code == ErrorCode::BelowHorizon)
 }
 
 async fn run_past(args: &Args, files: FileSystem, signals: &Signals) -> Result<()> {
@@ -223,11 +224,15 @@ async fn open_past(client: &Client, options: &Options, point: Point) -> Result<F
 /// Returns `None` if there is no such tenant, or it has no database yet.
 async fn newest_label(client: &Client, name: &TenantName) -> Result<Option<Label>> {
     let tenant = client.tenant(name);
-    at_newest_state(async || match durable_position(&tenant, Point::Newest).await {
-        Err(Error::Refused(why)) if why.code == ErrorCode::NoSuchTenant => Ok(None),
-        at => Ok(read_label(&tenant, at?).await?),
-    })
-    .await
+    loop {
+        let label = match durable_position(&tenant, Point::Newest).await {
+            Err(Error::Refused(why)) if why.code == ErrorCode::NoSuchTenant => Ok(None),
+            at => read_label(&tenant, at?).await.map_err(anyhow::Error::from),
+        };
+        if !label.as_ref().is_err_and(is_below_horizon) {
+            return label;
+        }
+    }
 }
 
 /// A tenant's token cannot create one, even if it exists.
