@@ -269,6 +269,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A backup whose layers were archived kept the live tenant down](an-archived-backup-kept-the-live-tenant-down.md)
 - [A purged parent's later WAL stayed in a branch of 0.2.0](purged-wal-stayed-in-an-old-branch.md)
 - [The upgrade believed another cluster's oldest records](the-upgrade-believed-the-first-versions-records.md)
+- [A doubled slash let an adoption take a running cluster's bucket](a-doubled-slash-adopted-a-running-cluster.md)
+- [A forced restore took a tenant's settings back to the backup's](a-forced-restore-took-settings-back.md)
 
 ### Clocks and power cuts
 

@@ -134,4 +134,4 @@ def cluster(
         finally:
             while STARTED:
                 STARTED.pop().kill()
-            until(20, lambda: not glob.glob(f"{run.dir}/tidewell-*/data"))
+            until(20, lambda: not glob.glob(f"{run.dir}/tidewell-*"))
