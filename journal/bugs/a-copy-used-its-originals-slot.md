@@ -24,7 +24,8 @@ The test is `no_copy_uses_a_publishers_slot_and_no_subscriber_skips_a_restored_p
 A second test by a model found two faults in this fix. An export that was given `recovery.signal` was prepared as a copy, and so
 silently skipped its archive. Such a directory is now imported as it is. And the preparation waited for ever for a subscription that
 a prepared transaction had locked. It now skips that one, and turns off all workers of subscriptions. A third test found
-that a flag beat that stored setting. So a file now marks such a copy, whose starts run no workers until one has detached all. The tests are
+that a flag beat that stored setting. So a file now marks such a copy, which runs no workers until its user removes that file. For a while each start
+tried to detach them again, but that run has no archive and no logical WAL. A fourth test showed that it dropped unarchived segments, and failed on a logical slot. The tests are
 `an_export_that_is_told_to_recover_from_an_archive_does_so_after_its_import` and
 `a_restore_starts_without_subscribing_while_a_prepared_transaction_has_locked_a_subscription`.
 

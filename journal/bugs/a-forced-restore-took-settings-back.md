@@ -16,8 +16,8 @@ A restore kept the settings only of a live index, and a forced attach leaves a d
 ## The fix
 
 The restore takes the settings from the index that [gives it the id](a-forced-restore-took-the-sources-id.md),
-which is the newest undamaged one. It drops an expiry that has passed, since a lost index may have put that
-off, and the repaired tenant would be deleted at once.
+which is the newest undamaged one. At first it kept an expiry that still lay ahead. An independent test then
+lifted one in the index that was lost, and the repaired tenant was deleted. So a forced restore keeps no expiry.
 
 ## The test
 
@@ -27,4 +27,4 @@ off, and the repaired tenant would be deleted at once.
 ## What it cost
 
 No request, since a forced change already read that index. It was not timed. A change of settings that only the
-lost indexes had is lost with them, so an expiry that they lifted comes back if it still lies ahead.
+lost indexes had is lost with them. A branch's expiry must be set again.

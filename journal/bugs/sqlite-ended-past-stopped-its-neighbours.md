@@ -18,7 +18,7 @@ the first page fails for the reason that the lock did, and so does `sqlite3_seri
 
 To show an empty database would have needed no kept pages. But a name without a schema could then silently mean a table of a later database.
 
-A second independent test found that a pragma without a database's name, such as `table_info`, locks all databases too. It now counts among those purposes.
+A second independent test found that a pragma without a database's name, such as `table_info`, locks all databases too. It now counts among those purposes, unless the past is itself the main database.
 
 ## The test
 

@@ -1,4 +1,4 @@
-"""A restore keeps the tenant's present limits, expiry and longer retention.
+"""A restore keeps the tenant's present limits and longer retention.
 
 They are set after the backup, and several sound indexes have them. Only the newest index is damaged.
 With --control none is.
@@ -18,7 +18,6 @@ def check() -> tuple[bool, str]:
         run.cli("backup", "--store", LIVE, "--to", VAULT)
         run.cli("tenant", "retention", "preview", "--keep", "90d")
         run.cli("tenant", "limits", "preview", "--stored-bytes", "5MB")
-        run.cli("tenant", "expiry", "preview", "1d")
         for page in range(3):
             assert branch.write([page]) == branch.flush() == "ok"
         before = branch.must("GET")["settings"]

@@ -11,12 +11,15 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
-/// Whether this may lock databases that it does not name, as `BEGIN IMMEDIATE`, `DROP … IF EXISTS` and
-/// a pragma without a database's name do.
+/// Whether this may lock databases that it does not name, as `BEGIN IMMEDIATE` and `DROP … IF EXISTS` do.
 pub fn locks_every_database(mut sql: &[u8]) -> bool {
     let word = take_word(&mut sql);
-    let is = |it: &[u8]| word.eq_ignore_ascii_case(it);
-    is(b"begin") || is(b"drop") || is(b"pragma") && !sql.contains(&b'.')
+    word.eq_ignore_ascii_case(b"begin") || word.eq_ignore_ascii_case(b"drop")
+}
+
+/// Whether this is a pragma that names no database. It means the main one, but may lock all.
+pub fn is_unqualified_pragma(mut sql: &[u8]) -> bool {
+    take_word(&mut sql).eq_ignore_ascii_case(b"pragma") && !sql.contains(&b'.')
 }
 
 pub fn checks_integrity(sql: &[u8]) -> bool {

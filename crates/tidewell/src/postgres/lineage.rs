@@ -28,7 +28,7 @@ const DETACH_SUBSCRIPTIONS: &str = "WITH detached AS (\
         FOR UPDATE SKIP LOCKED) RETURNING oid) \
     SELECT (oid IN (TABLE detached))::text || ' ' || subname FROM pg_subscription \
     WHERE subenabled OR subslotname IS NOT NULL";
-/// While a copy has this file, no subscription runs, and each start tries again to detach them.
+/// While a copy has this file, no subscription runs. Its user removes it.
 const UNDETACHED_FILE: &str = "tidewell_undetached_subscriptions";
 
 /// The past is a standby that follows nothing, since only a standby refuses every write.
@@ -82,9 +82,6 @@ impl Lineage {
     pub async fn prepare(self, supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
         files.remove_file(ORIGIN_FILE)?;
         match self {
-            Lineage::Same if has_undetached(files).await? && !is_standby(files).await? => {
-                return recover_and_detach(supervisor, files).await;
-            }
             Lineage::Same => return Ok(()),
             // It gets from its source again what the restore has taken back, on the same timeline.
             Lineage::Restored if is_standby(files).await? => return Ok(()),
@@ -118,16 +115,12 @@ impl Lineage {
     /// Returns the settings that the postmaster needs.
     pub async fn before_each_start(self, files: &FileSystem) -> Result<Vec<&'static str>> {
         if self != Lineage::Past {
-            let must_stop = has_undetached(files).await?;
+            let must_stop = files.read_file(UNDETACHED_FILE).await?.is_some();
             return Ok(Vec::from_iter(must_stop.then_some("max_logical_replication_workers=0")));
         }
         files.append_to_file("standby.signal", b"").await?;
         Ok([&OWN_WAL_ONLY[..], &FROZEN].concat())
     }
-}
-
-async fn has_undetached(files: &FileSystem) -> Result<bool> {
-    Ok(files.read_file(UNDETACHED_FILE).await?.is_some())
 }
 
 async fn recover_and_detach(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
@@ -142,7 +135,8 @@ async fn recover_and_detach(supervisor: &Supervisor<'_>, files: &FileSystem) -> 
                 is_any_locked = true;
                 tracing::warn!(
                     "a prepared transaction has locked the subscription {name}, so none runs; \
-                     end that transaction, and start again"
+                     end that transaction, disable it and clear its slot_name, and then remove \
+                     {UNDETACHED_FILE} from the data directory"
                 );
             }
         }

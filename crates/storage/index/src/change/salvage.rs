@@ -57,8 +57,8 @@ impl Attached {
         let kept = last_known.filter(|it| it.state == IndexState::Live && !is_outdated(it));
         if let Some(known) = kept {
             next.settings = settings_after_restore(known, source);
-            // A lost index may have put the expiry off, and a repaired tenant must not be deleted at once.
-            next.settings.expires_unix_ms.take_if(|expiry| expiry.get() <= now_ms);
+            // A lost index may have lifted the expiry.
+            next.settings.expires_unix_ms = None;
         }
         next.succession = match kept {
             Some(known) => match named_until_unix_ms.filter(|_| known.would_import(source)) {

@@ -12,7 +12,7 @@ use crate::failure::Failure;
 use crate::ffi::schema::Schema;
 use crate::ffi::schema_check::{self, Disguise, Reload};
 use crate::ffi::{authorizer, busy_wait, serialize, statement_hook};
-use crate::statement::{is_pragma, locks_every_database};
+use crate::statement::{is_pragma, is_unqualified_pragma, locks_every_database};
 
 pub(super) unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the parent module.
@@ -97,7 +97,9 @@ unsafe fn lock_only_schema(schema: &Schema) -> bool {
         let Some(why) = (*file.cast::<File>()).guarded.last_failure.clone() else { return false };
         ask(file, |it| it.is_past()) == Some(true)
             && schema.all().count() > 1
-            && (schema.is_running(locks_every_database) || is_reading_a_schema(file))
+            && (schema.is_running(locks_every_database)
+                || !schema.is_main() && schema.is_running(is_unqualified_pragma)
+                || is_reading_a_schema(file))
             && ask(file, |it| it.lock_only_schema(why)) == Some(true)
     }
 }

@@ -72,7 +72,7 @@ async fn a_tenant_of_which_no_index_is_left_gets_its_id_back_from_its_own_backup
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_forced_restore_keeps_the_last_known_settings_but_no_expiry_that_has_passed() {
+async fn a_forced_restore_keeps_the_last_known_settings_but_no_expiry() {
     for (loss, has_passed) in [("damaged head", false), ("head", false), ("head", true)] {
         let site = Site::new(1, 1).await;
         site.back_up().await;
@@ -84,7 +84,7 @@ async fn a_forced_restore_keeps_the_last_known_settings_but_no_expiry_that_has_p
             site.owner.lock().await.commit(edit).await.unwrap();
         }
         id_after(&site, loss, restore_from_backup(&site).await).await;
-        settings.expires_unix_ms = expiry.filter(|_| !has_passed);
+        settings.expires_unix_ms = None;
         assert_eq!(head(&site.live, &[]).await.unwrap().settings, settings, "{loss}");
     }
 }
