@@ -113,3 +113,20 @@ The p99 after a restart was worse in every pair. That has not been traced.
 In its third run the new code fell behind, and still failed reads after the peak. The host withheld
 most in that run, and `152a20a0` has also failed when the host withheld more still. But the two have not been
 compared under the same shortage, so the fixes may have made the server less tolerant of one.
+
+## The soak with the fixes of 0.3.1
+
+The soak ran once on each of three commits, on machines of 32 AMD EPYC cores that ran nothing else.
+No answer was wrong, and every audit passed. Here *withheld* is the mean number of cores that the host withheld.
+
+| | `5ccf073b` | `d9bcced5` | `ada07aa9` |
+|---|--:|--:|--:|
+| Withheld, cores | 0.01 | 1.99 | 0.04 |
+| Failed reads | 0 | **8.87 million** | 0 |
+| p99, ms | 2.05 | failed | 0.88 |
+| p99 of the worst second, ms | 189 | failed | 187 |
+| The server's cores | 9.69 | 11.5 | 9.8 |
+
+The two calm runs show no cost, but one run of each cannot rule out a small one. The failed run
+met [a busy host](a-busy-host.md). `5ccf073b` was not run under the same shortage, so the fixes may have made
+the server less tolerant of one.
