@@ -17,7 +17,7 @@ use tidewell_types::{
     TokenRule,
 };
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::compact;
 use crate::gc::{expiry, retention, sweep};
@@ -46,6 +46,8 @@ const STORAGE_WAIT: Duration = Duration::from_secs(10);
 /// How often a read that waits for storage looks whether its attachment has ended. To be woken for
 /// that, every read of the disk would have to take a lock that all the tenant's readers share.
 const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon a read comes back to a page whose lock was [held up](tidewell_pages::PageTable::is_held_up).
+const LOCK_RETRY: Duration = Duration::from_millis(1);
 /// The removal of each file is a task, which other tenants' tasks and disk writes queue behind.
 pub(crate) const EVICTED_AT_ONCE: usize = 64;
 
@@ -211,6 +213,12 @@ impl Tenant {
         self.0.reader.pages.damage(page, is_base);
     }
 
+    /// Keeps the lock that memory has for `page`, as a thread that has lost its core would.
+    #[cfg(feature = "testing")]
+    pub fn hold_in_memory(&self, page: PageNo) -> impl Sized {
+        self.0.reader.pages.hold(page)
+    }
+
     /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
     pub fn has_cached(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
         let reader = &self.0.reader;
@@ -285,6 +293,9 @@ impl Tenant {
         let slice = &slice;
         slice.charge(records);
         while tried < pages.len() {
+            if !slice.is_spent() {
+                sleep(LOCK_RETRY).await;
+            }
             slice.yield_if_spent().await;
             tried =
                 self.read_cached_pages(&view, lsn, (pages, is_packed), tried, &mut missing, slice);
@@ -332,8 +343,8 @@ impl Tenant {
         prefetch_pages(first.map(|page| (&self.0.reader.pages, page.0, lsn)));
     }
 
-    /// Tries the page table for the pages from `first` on, until `slice` is spent. It adds the places of
-    /// those that it could not build to `missing`, and returns the place of the first that it left.
+    /// Tries the page table for the pages from `first` on, until `slice` is spent or a lock is held up. It adds
+    /// the places of those that it could not build to `missing`, and returns the place of the first that it left.
     fn read_cached_pages(
         &self,
         view: &View,
@@ -344,7 +355,7 @@ impl Tenant {
         slice: &TimeSlice,
     ) -> usize {
         for at in first..pages.len() {
-            if slice.is_spent() {
+            if slice.is_spent() || self.0.reader.pages.is_held_up(pages[at].0) {
                 return at;
             }
             // The caller has prefetched the first pages, together with those of other reads.

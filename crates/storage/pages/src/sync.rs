@@ -34,5 +34,9 @@ mod modelled {
         pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
             self.0.try_lock().ok()
         }
+
+        pub fn is_locked(&self) -> bool {
+            self.try_lock().is_none()
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! One tenant's part of the pool, as reads use it.
 
 use std::collections::BTreeSet;
+use std::hint::spin_loop;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -18,6 +19,8 @@ use crate::walk::{Cursor, Walk, walk_absent};
 
 /// A page is *worn* if its base is longer than this. LZ4 takes about 20 µs to save so little.
 const WORN_BYTES: usize = PAGE_BYTES / 4 * 3;
+/// A held lock is looked at this often, which takes 10 to 25 µs. A holder that is running seldom needs more.
+const LOCK_LOOKS: usize = 512;
 
 /// What a tenant's leaves have in common. Its locks are taken after a bucket's.
 pub struct Owner {
@@ -125,6 +128,14 @@ impl PageTable {
         visit: impl FnMut(Version, bool),
     ) -> Result<Walk, Damaged> {
         self.walk_and_count(page, from, through, 0.0, visit)
+    }
+
+    /// Whether the lock of `page` stays held for longer than its holder needs, as when that has lost its
+    /// core. A thread that serves others too should then come back later.
+    #[inline]
+    pub fn is_held_up(&self, page: PageNo) -> bool {
+        let lock = &self.bucket(LeafNo::of(page)).0;
+        (0..LOCK_LOOKS).all(|_| lock.is_locked().then(spin_loop).is_some())
     }
 
     /// The first step of a client's read, which counts towards keeping the page in memory.
@@ -286,6 +297,11 @@ impl PageTable {
 
 #[cfg(any(test, feature = "testing"))]
 impl PageTable {
+    /// Keeps the lock of `page` until the result is dropped.
+    pub fn hold(&self, page: PageNo) -> impl Sized {
+        self.lock(page)
+    }
+
     /// Flips a bit in the newest base or the newest tail of `page`, which must be in memory.
     pub fn damage(&self, page: PageNo, is_base: bool) {
         let mut leaves = self.lock(page);

@@ -3,15 +3,36 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 
-use futures::poll;
+use futures::{FutureExt, poll};
 use tidewell_index::testing::{Kind, Logged};
 use tidewell_layer::StratumKind;
 use tidewell_types::{Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo, TenantSettings};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::checked::{Checked, WAIT, read, refusal};
 use crate::model::{any_change, delta};
 use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
+
+#[test]
+fn a_read_whose_page_stays_locked_leaves_its_thread_to_other_reads() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        // Of so many leaves, some share no lock with the first.
+        let pages = [0, 64, 128, 192, 256];
+        checked.touch(pages).await;
+        let (tenant, tip) = (checked.tenant.clone(), checked.tip());
+        checked.check_at(tip).await;
+
+        let held = tenant.hold_in_memory(PageNo(0));
+        let mut waiting = pin!(read(&tenant, &[PageNo(0)], tip));
+        assert!(timeout(SECOND, &mut waiting).await.is_err());
+        let is_answered = |page| read(&tenant, &[PageNo(page)], tip).now_or_never().is_some();
+        assert!(pages.into_iter().any(is_answered));
+        drop(held);
+        assert!(waiting.await.unwrap()[0] == checked.model.page(PageNo(0), tip));
+    });
+}
 
 #[test]
 fn a_read_ahead_of_the_log_waits_for_it_and_is_then_refused() {
