@@ -6,6 +6,7 @@
 //! - Nearly half of the cores have one read thread each. WAL of real pages needs the other half.
 //! - On a large server, each eight of those share a core whose thread submits their reads of the disk.
 //! - The rest belong to the log. Ingest has a thread on most of them, and upkeep takes what it leaves.
+//!   Spare read threads sleep there, until [another program takes](super::balancer) a read thread's core.
 //!
 //! An overload of reads therefore cannot make the log pile up, and a backlog of upkeep cannot delay a hit.
 
@@ -38,7 +39,10 @@ pub struct ThreadAffinity {
 
 /// An affinity for each thread.
 pub struct AffinityPlan {
+    /// Whether threads have cores of their own.
+    pub is_tied: bool,
     pub readers: Vec<ThreadAffinity>,
+    pub spare_readers: Vec<ThreadAffinity>,
     pub submitters: Vec<ThreadAffinity>,
     pub http: Vec<ThreadAffinity>,
     pub ingest: Vec<ThreadAffinity>,
@@ -74,7 +78,9 @@ impl AffinityPlan {
         let background = if is_tied { for_log.len() } else { usable };
         let reader = |own| affinity(own, READER_NICENESS, SHORT_TURN);
         AffinityPlan {
+            is_tied,
             readers: for_reads.chunks(1).map(reader).collect(),
+            spare_readers: vec![reader(for_log); if is_tied { readers } else { 0 }],
             submitters: for_submitters.chunks(1).map(reader).collect(),
             http: vec![reader(for_reads); usable.div_ceil(4)],
             ingest: cores.rchunks(1).take(ingest).map(|it| affinity(it, 0, INGEST_TURN)).collect(),
@@ -140,7 +146,8 @@ mod tests {
             .concat();
             all.sort_unstable();
             assert_eq!(all, Vec::from_iter(0..count));
-            let others = plan.ingest.iter().chain([&plan.memory, &plan.disk]);
+            let others =
+                plan.ingest.iter().chain(&plan.spare_readers).chain([&plan.memory, &plan.disk]);
             assert!(others.flat_map(|it| &it.cores).all(|core| log.contains(core)), "{count}");
         }
     }

@@ -17,6 +17,10 @@
 //!   It never moves down, and leaves a thread that is half full.
 //!
 //! A thread also has only so many places for reads of the disk, so a demand has a second part for those.
+//!
+//! Another program may take a thread's core. What the thread then lacks of its full [speed](super::core_meter)
+//! counts as demand, so its connections leave. *Spare* threads take connections only while that lasts, since
+//! they run on the log's cores.
 
 #[cfg(test)]
 mod tests;
@@ -27,6 +31,8 @@ use parking_lot::Mutex;
 use tidewell_cache::DISK_READS_PER_THREAD;
 use tokio::time::Instant;
 
+use super::core_meter::LEAST_SPEED;
+
 /// The time constant of the moving averages.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// The turns of a thread that never sleeps take at least this share of its time. The rest goes to polling.
@@ -34,6 +40,10 @@ const SATURATED: f32 = 0.9;
 /// A move away from a full thread must lower the greater demand by this share, or chance would keep
 /// connections moving.
 const MARGIN: f32 = 0.1;
+/// A thread with less than this speed has lost its core.
+const SLOW: f32 = 0.75;
+/// A thread without connections is not measured, so its speed is taken to return within this time.
+const RECOVERY: Duration = Duration::from_secs(5);
 
 /// How tightly the connections of one kind of thread are packed.
 #[derive(Clone, Copy)]
@@ -119,19 +129,43 @@ impl ConnectionLoad {
 
 /// What the connections of one thread need.
 #[repr(align(128))]
-pub struct ThreadLoad(Mutex<State>, Packing);
+pub struct ThreadLoad {
+    state: Mutex<State>,
+    packing: Packing,
+    pub is_spare: bool,
+}
 
 struct State {
+    /// In the thread's own time, which includes its waits for its core.
     demand: Demand,
     /// The work that would be queued at a thread that is only [`SATURATED`] times as fast.
     backlog: Duration,
     compared_at: Instant,
+    /// When it is taken to have its full speed again.
+    recovered_at: Instant,
+}
+
+/// A thread that a connection could move to.
+struct Candidate<'a> {
+    position: usize,
+    load: &'a ThreadLoad,
+    /// What the connection would need there.
+    moving: Demand,
+    /// How full the thread would then be.
+    joined: Demand,
 }
 
 impl ThreadLoad {
-    pub fn new(now: Instant, packing: Packing) -> ThreadLoad {
+    pub fn new(now: Instant, packing: Packing, is_spare: bool) -> ThreadLoad {
         let (demand, backlog) = (Demand::none(now), Duration::ZERO);
-        ThreadLoad(Mutex::new(State { demand, backlog, compared_at: now }), packing)
+        let state = Mutex::new(State { demand, backlog, compared_at: now, recovered_at: now });
+        ThreadLoad { state, packing, is_spare }
+    }
+
+    /// Notes the speed that this thread has just had.
+    pub fn record_speed(&self, now: Instant, speed: f32) {
+        let state = &mut *self.state.lock();
+        state.recovered_at = state.recovered_at.max(now + RECOVERY.mul_f32(1.0 - speed));
     }
 
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
@@ -140,40 +174,55 @@ impl ThreadLoad {
         &self,
         connection: &mut ConnectionLoad,
         turn: TurnCost,
-        all: impl Iterator<Item = &'a ThreadLoad>,
+        all: impl Iterator<Item = &'a ThreadLoad> + Clone,
     ) -> Option<usize> {
-        let own = self.count(connection, &turn)?;
-        let (now, moving) = (turn.ended, connection.demand);
+        let ((own, own_speed), now) = (self.count(connection, &turn)?, turn.ended);
+        let leaving = connection.demand;
         // Another thread may be descheduled while it holds its lock, and is then no place to go.
-        let joined = |(at, load): (usize, &'a Self)| {
-            Some((at, load, load.0.try_lock()?.demand.at(now).plus(1.0, moving)))
+        let candidate = |(position, load): (usize, &'a Self)| {
+            let state = load.state.try_lock()?;
+            let moving = Demand { time: leaving.time * own_speed / state.speed(now), ..leaving };
+            Some(Candidate {
+                position,
+                load,
+                moving,
+                joined: state.fullness(now).plus(1.0, moving),
+            })
         };
-        let all = all.enumerate();
-        let is_light = moving.time < self.1.light;
+        let is_light = leaving.time * own_speed < self.packing.light;
         let limit = if is_light { 0.5 } else { 1.0 };
-        let (at, other, _) = if own.most() > limit {
-            let part = |it: &Demand| if own.time > limit { it.time } else { it.most() };
-            let idlest = all.filter_map(joined).min_by(|a, b| part(&a.2).total_cmp(&part(&b.2)))?;
+        let part = |it: Demand| if own.time > limit { it.time } else { it.most() };
+        let idlest = |may_be_spare: bool| {
+            let open = all.clone().enumerate().filter(|(_, load)| may_be_spare || !load.is_spare);
+            open.filter_map(candidate).min_by(|a, b| part(a.joined).total_cmp(&part(b.joined)))
+        };
+        let is_core_lost = || {
+            let mut usual = all.clone().filter(|load| !load.is_spare);
+            usual.any(|it| it.state.try_lock().map_or(self.is_spare, |it| it.speed(now) < SLOW))
+        };
+        let chosen = if self.is_spare && !is_core_lost() {
+            idlest(false)?
+        } else if own.most() > limit {
+            let idlest = idlest(is_core_lost())?;
             // Among threads that are all behind, demands are guesses, and would keep connections moving.
-            let has_room = part(&idlest.2.plus(-1.0, moving)) < SATURATED - MARGIN;
-            (has_room && part(&idlest.2) < part(&own) * (1.0 - MARGIN)).then_some(idlest)?
+            let has_room = part(idlest.joined.plus(-1.0, idlest.moving)) < SATURATED - MARGIN;
+            (has_room && part(idlest.joined) < part(own) * (1.0 - MARGIN)).then_some(idlest)?
         } else if !is_light && now > connection.arrived + 2 * AVERAGE_OVER {
             // By now its average is true. No margin is needed, since fuller turns cost less for each read.
-            let mut lower =
-                all.take_while(|&(_, load)| !std::ptr::eq(load, self)).filter_map(joined);
-            lower.find(|(.., demand)| demand.most() < 1.0)?
+            let lower = all.enumerate().take_while(|&(_, load)| !std::ptr::eq(load, self));
+            lower.filter_map(candidate).find(|it| it.joined.most() < 1.0)?
         } else {
             return None;
         };
-        other.0.try_lock()?.add(1.0, moving);
-        self.0.lock().add(-1.0, moving);
-        connection.arrived = now;
-        Some(at)
+        chosen.load.state.try_lock()?.add(1.0, chosen.moving);
+        self.state.lock().add(-1.0, leaving);
+        (connection.demand, connection.arrived) = (chosen.moving, now);
+        Some(chosen.position)
     }
 
-    /// Returns the thread's demand, if it is time to compare that with the others'.
-    fn count(&self, connection: &mut ConnectionLoad, turn: &TurnCost) -> Option<Demand> {
-        let (now, Packing { round, capacity, .. }) = (turn.ended, self.1);
+    /// Returns the thread's [fullness](State::fullness) and speed, if it is time to compare those with the others'.
+    fn count(&self, connection: &mut ConnectionLoad, turn: &TurnCost) -> Option<(Demand, f32)> {
+        let (now, Packing { round, capacity, .. }) = (turn.ended, self.packing);
         let interval = now.saturating_duration_since(connection.demand.as_of);
         let for_socket = (now - turn.began).saturating_sub(turn.work);
         let needed = turn.work + for_socket.mul_f32(interval.div_duration_f32(round).min(1.0));
@@ -185,13 +234,13 @@ impl ThreadLoad {
         let added = Demand { time, disk, as_of: now };
         connection.demand = connection.demand.plus(1.0, added);
 
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         let served = now.saturating_duration_since(state.demand.as_of).mul_f32(SATURATED);
         // A long turn shows a long queue. One alone may have been the host's fault.
-        let excess = turn.work.saturating_sub(round).min(self.1.backlog_limit() / 3);
+        let excess = turn.work.saturating_sub(round).min(self.packing.backlog_limit() / 3);
         state.backlog = (state.backlog + needed + excess).saturating_sub(served);
         state.add(1.0, added);
-        if state.backlog > self.1.backlog_limit() {
+        if state.backlog > self.packing.backlog_limit() {
             // The averages lag, so this turn must tell what the connection needs.
             let lately = needed.div_duration_f32(interval.max(round)).min(1.0);
             let rise = (lately - connection.demand.time).max(0.0);
@@ -202,11 +251,23 @@ impl ThreadLoad {
             return None;
         }
         state.compared_at = now;
-        Some(state.demand)
+        Some((state.fullness(now), state.speed(now)))
     }
 }
 
 impl State {
+    fn speed(&self, now: Instant) -> f32 {
+        let lacking = self.recovered_at.saturating_duration_since(now).div_duration_f32(RECOVERY);
+        // Another thread's `now` may be older than the measurement.
+        (1.0 - lacking).max(LEAST_SPEED)
+    }
+
+    /// Its demand, with the speed that it lacks.
+    fn fullness(&self, now: Instant) -> Demand {
+        let demand = self.demand.at(now);
+        Demand { time: demand.time + (1.0 - self.speed(now)), ..demand }
+    }
+
     fn add(&mut self, times: f32, demand: Demand) {
         self.demand = self.demand.plus(times, demand);
     }

@@ -2,6 +2,7 @@
 
 pub mod affinity;
 pub mod balancer;
+pub mod core_meter;
 pub mod heap_trimmer;
 pub mod memory_limit;
 pub mod reclaimer;

@@ -15,6 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{ConnectionLoad, Packing, ThreadLoad, TurnCost};
+use crate::runtime::core_meter::measure_speed;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
@@ -23,7 +24,7 @@ const SHARED_DISK_THREADS: usize = 48;
 #[derive(Clone)]
 pub struct Threads {
     /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
-    /// from start to finish without waking another.
+    /// from start to finish without waking another. The spare ones come last.
     readers: Vec<ReadThread>,
     /// The same for connections that append. They share the cores of `ingest`, whose threads would
     /// wake each other at nearly every arrival, and pass each tenant's memory from core to core.
@@ -50,14 +51,24 @@ pub(crate) struct ReadThread {
     /// Connections that have used up a turn queue here for their next.
     pub backlogged: Arc<Mutex<()>>,
     load: Arc<ThreadLoad>,
+    /// Whether the kernel cannot move it away from cores that others have taken.
+    is_tied: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Reader,
+    SpareReader,
+    Appender,
 }
 
 impl ReadThread {
-    fn on(runtime: Handle, answers_reads: bool) -> ReadThread {
+    fn on(runtime: Handle, role: Role, is_tied: bool) -> ReadThread {
+        let answers_reads = role != Role::Appender;
         let packing = if answers_reads { Packing::READS } else { Packing::LOG };
-        let load = Arc::new(ThreadLoad::new(Instant::now(), packing));
+        let load = Arc::new(ThreadLoad::new(Instant::now(), packing, role == Role::SpareReader));
         let (connections, backlogged) = Default::default();
-        ReadThread { runtime, answers_reads, connections, backlogged, load }
+        ReadThread { runtime, answers_reads, connections, backlogged, load, is_tied }
     }
 }
 
@@ -73,8 +84,17 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, submitters, http, ingest, background, memory, disk } =
-            AffinityPlan::here(shares_cores)?;
+        let AffinityPlan {
+            is_tied,
+            readers,
+            spare_readers,
+            submitters,
+            http,
+            ingest,
+            background,
+            memory,
+            disk,
+        } = AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
             readers: stop.clone().drop_guard(),
@@ -84,15 +104,21 @@ impl Threads {
             background: pool("background", background, disk.clone())?,
             disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
-        // Each has a few descriptors of its own.
-        let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
         let submitters = submitters.into_iter().map(|own| Submitter::start(move || own.apply()));
         let submitters = submitters.collect::<io::Result<Vec<_>>>()?;
         let mut submitters = submitters.iter().cloned().cycle();
-        let readers = readers.map(|own| reader(own, disk.clone(), submitters.next(), &stop));
+        let readers = readers.into_iter().map(|own| (own, Role::Reader, submitters.next()));
+        // The shared submitters' cores may be among those that have been taken.
+        let spare_readers = spare_readers.into_iter().map(|own| (own, Role::SpareReader, None));
+        // Each has a few descriptors of its own.
+        let readers = readers.chain(spare_readers).take(open_files.div_ceil(128) as usize);
+        let readers = readers.map(|(own, role, submitter)| {
+            reader(own, disk.clone(), submitter, &stop).map(|it| ReadThread::on(it, role, is_tied))
+        });
         let appenders = ingest.into_iter().take(open_files as usize / 256);
         let appenders = appenders.map(|own| {
-            single_thread("ingest", own, disk.clone(), &stop).map(|it| ReadThread::on(it, false))
+            single_thread("ingest", own, disk.clone(), &stop)
+                .map(|it| ReadThread::on(it, Role::Appender, is_tied))
         });
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
@@ -109,7 +135,7 @@ impl Threads {
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
         Threads {
-            readers: vec![ReadThread::on(runtime.clone(), true)],
+            readers: vec![ReadThread::on(runtime.clone(), Role::Reader, false)],
             appenders: Vec::new(),
             disk: runtime.clone(),
             http: runtime.clone(),
@@ -121,7 +147,8 @@ impl Threads {
 
     /// The thread with the fewest connections, among those for reads or else those for appends.
     pub(crate) fn least_connected(&self, for_reads: bool) -> Option<&ReadThread> {
-        self.of_kind(for_reads).iter().min_by_key(|thread| thread.connections.bytes())
+        let usual = self.of_kind(for_reads).iter().filter(|thread| !thread.load.is_spare);
+        usual.min_by_key(|thread| thread.connections.bytes())
     }
 
     fn of_kind(&self, for_reads: bool) -> &[ReadThread] {
@@ -136,6 +163,11 @@ impl Threads {
         connection: &mut ConnectionLoad,
         turn: TurnCost,
     ) -> Option<ReadThread> {
+        if own.is_tied
+            && let Some(speed) = measure_speed(turn.ended)
+        {
+            own.load.record_speed(turn.ended, speed);
+        }
         let peers = self.of_kind(own.answers_reads);
         let candidates = peers.iter().map(|thread| &*thread.load);
         own.load.record_turn(connection, turn, candidates).map(|at| peers[at].clone())
@@ -173,14 +205,14 @@ fn reader(
     disk: ThreadAffinity,
     submitter: Option<Submitter>,
     stop: &CancellationToken,
-) -> io::Result<ReadThread> {
+) -> io::Result<Handle> {
     let runtime = single_thread("reader", own, disk, stop)?;
     runtime.spawn(async move {
         if let Err(error) = serve_disk_reads(submitter).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
-    Ok(ReadThread::on(runtime, true))
+    Ok(runtime)
 }
 
 fn single_thread(

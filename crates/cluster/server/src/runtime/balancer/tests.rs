@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::runtime::core_meter::{MEASURE_OVER, speed};
 
 const THREADS: usize = 9;
 const STEP: Duration = Duration::from_micros(4);
@@ -25,6 +26,10 @@ struct Model {
     /// When each thread's turn ends, and the connections that wait for theirs.
     threads: [(Instant, VecDeque<usize>); THREADS],
     connections: Vec<Connection>,
+    /// How many times as long each thread takes for a turn, because it waits for its core.
+    slowdowns: [u32; THREADS],
+    /// When each thread's speed was last measured, and for how long it has run since.
+    meters: [(Instant, Duration); THREADS],
 }
 
 #[derive(Debug, Default)]
@@ -54,10 +59,20 @@ impl Model {
         Model {
             now,
             random: fastrand::Rng::with_seed(1),
-            loads: [now; THREADS].map(|now| ThreadLoad::new(now, Packing::READS)),
+            loads: [now; THREADS].map(|now| ThreadLoad::new(now, Packing::READS, false)),
+            slowdowns: [1; THREADS],
+            meters: [(now, Duration::ZERO); THREADS],
             threads: std::array::from_fn(|_| (now, VecDeque::new())),
             connections: (0..connections).map(connection).collect(),
         }
+    }
+
+    /// Only the first `usual` threads are not spare.
+    fn with_spares(connections: usize, usual: usize) -> Model {
+        let mut model = Model::new(connections);
+        model.loads[usual..].iter_mut().for_each(|load| load.is_spare = true);
+        model.connections.iter_mut().for_each(|it| it.thread %= usual);
+        model
     }
 
     /// Requests arrive at random, with these `rates` on the connections.
@@ -93,8 +108,16 @@ impl Model {
         let Connection { thread: own, load, arrivals, storage_reads } = &mut self.connections[at];
         let requests = arrivals.len().min(REQUESTS_PER_TURN);
         waits.extend(arrivals.drain(..requests).map(|arrived| began - arrived));
-        let work = FOR_REQUEST * requests as u32;
-        *free_at = began + FOR_SOCKET + work;
+        let (work, slowdown) = (FOR_REQUEST * requests as u32, self.slowdowns[thread]);
+        *free_at = began + (FOR_SOCKET + work) * slowdown;
+        let (measured_at, ran) = &mut self.meters[thread];
+        *ran += FOR_SOCKET + work;
+        if *free_at >= *measured_at + MEASURE_OVER {
+            let speed = speed(*free_at - *measured_at, *ran, *ran * (slowdown - 1));
+            self.loads[thread].record_speed(*free_at, speed);
+            self.meters[thread] = (*free_at, Duration::ZERO);
+        }
+        let work = work * slowdown;
         let turn = TurnCost { began, ended: *free_at, work, storage_reads: *storage_reads };
         *own = self.loads[thread].record_turn(load, turn, self.loads.iter()).unwrap_or(thread);
         self.threads[*own].1.extend((!arrivals.is_empty()).then_some(at));
@@ -165,7 +188,7 @@ fn connections_that_do_not_quite_fit_together_are_parted_before_their_reads_are_
 #[test]
 fn connections_that_append_are_packed_with_time_to_spare_and_spread_when_they_need_more() {
     let mut model = Model::new(8);
-    model.loads = [model.now; THREADS].map(|now| ThreadLoad::new(now, Packing::LOG));
+    model.loads = [model.now; THREADS].map(|now| ThreadLoad::new(now, Packing::LOG, false));
     for (rate, threads) in [(18_000, 2), (36_000, 4), (18_000, 2)] {
         let outcome = model.settle(&[rate; 8]);
         assert_eq!((outcome.threads_in_use(), outcome.moves), (threads, 0), "{outcome:?}");
@@ -183,4 +206,28 @@ fn nothing_moves_once_a_flood_has_filled_every_thread() {
     let mut model = Model::new(rates.len());
     model.run(&rates, SECOND / 2);
     assert_eq!(model.run(&rates, SECOND / 2).moves, 0);
+}
+
+#[test]
+fn connections_leave_cores_that_others_have_taken_and_return_afterwards() {
+    for rates in [&[24_000; 8][..], &[200; 400]] {
+        let mut model = Model::with_spares(rates.len(), 4);
+        model.slowdowns[..4].fill(9);
+        model.run(rates, SECOND);
+        let outcome = model.run(rates, SECOND / 2);
+        assert!(outcome.p99_wait < Duration::from_millis(5), "{outcome:?}");
+        model.slowdowns.fill(1);
+        let outcome = model.run(rates, RECOVERY);
+        assert!(outcome.threads_in_use() <= 4, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_flood_of_reads_keeps_off_the_spare_threads() {
+    let (mut model, flood) = (Model::with_spares(16, 4), [45_000; 16]);
+    assert_eq!(model.run(&flood, SECOND / 2).threads_in_use(), 4);
+    model.slowdowns[0] = 3;
+    assert!(model.run(&flood, SECOND / 2).threads_in_use() > 4);
+    model.slowdowns[0] = 1;
+    assert_eq!(model.run(&flood, RECOVERY / 2).threads_in_use(), 4);
 }
