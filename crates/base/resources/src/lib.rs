@@ -9,6 +9,7 @@
 
 mod account;
 mod arena;
+mod borrowed_cores;
 mod chunk_pool;
 mod cpu_prefetch;
 mod debt;
@@ -20,6 +21,7 @@ mod token_bucket;
 
 pub use account::{Expected, MemoryAccount, PROCESS_MEMORY};
 pub use arena::{Arena, Buffer};
+pub use borrowed_cores::{borrow_cores, yield_borrowed_core};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
 pub use debt::{Debt, DebtGauge};

@@ -1,14 +1,15 @@
 //! The division of the processor: which cores each thread runs on, and with what weight.
 //!
 //! Left to itself, the kernel wakes a thread on a core that another is using, and may leave it waiting
-//! there until the next tick. So the cores are divided once, and no thread ever leaves its pool:
+//! there until the next tick. So the cores are divided once:
 //!
 //! - Nearly half of the cores have one read thread each. WAL of real pages needs the other half.
 //! - On a large server, each eight of those share a core whose thread submits their reads of the disk.
 //! - The rest belong to the log. Ingest has a thread on most of them, and upkeep takes what it leaves.
 //!   Spare read threads sleep there, until [another program takes](super::balancer) a read thread's core.
 //!
-//! An overload of reads therefore cannot make the log pile up, and a backlog of upkeep cannot delay a hit.
+//! An overload of reads therefore cannot make the log pile up. Upkeep also [borrows](borrow_cores) the other
+//! cores while they are idle, so that ingest cannot starve the flushes that it feeds, and a backlog can drain.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tidewell_resources::borrow_cores;
 
 /// Where threads share a core, ingest comes first, since every read of a tenant whose log is late must wait.
 const READER_NICENESS: i32 = 3;
@@ -32,6 +34,8 @@ const READERS_PER_SUBMITTER: usize = 8;
 #[derive(Clone, Debug)]
 pub struct ThreadAffinity {
     pub cores: Vec<usize>,
+    /// Further cores, which it may use while their own threads do not.
+    borrowed: Vec<usize>,
     priority: i32,
     /// Zero for the system's usual length.
     turn: Duration,
@@ -67,6 +71,7 @@ impl AffinityPlan {
         let is_tied = owns_them && usable >= 4;
         let affinity = |own: &[usize], niceness, turn| ThreadAffinity {
             cores: if is_tied { own } else { cores }.to_vec(),
+            borrowed: Vec::new(),
             priority: priority + niceness,
             turn,
         };
@@ -77,6 +82,10 @@ impl AffinityPlan {
         let ingest = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
         let background = if is_tied { for_log.len() } else { usable };
         let reader = |own| affinity(own, READER_NICENESS, SHORT_TURN);
+        let upkeep = ThreadAffinity {
+            borrowed: if is_tied { [for_reads, for_submitters].concat() } else { Vec::new() },
+            ..affinity(for_log, BACKGROUND_NICENESS, Duration::ZERO)
+        };
         AffinityPlan {
             is_tied,
             readers: for_reads.chunks(1).map(reader).collect(),
@@ -84,10 +93,7 @@ impl AffinityPlan {
             submitters: for_submitters.chunks(1).map(reader).collect(),
             http: vec![reader(for_reads); usable.div_ceil(4)],
             ingest: cores.rchunks(1).take(ingest).map(|it| affinity(it, 0, INGEST_TURN)).collect(),
-            background: vec![
-                affinity(for_log, BACKGROUND_NICENESS, Duration::ZERO);
-                background.max(2)
-            ],
+            background: vec![upkeep; background.max(2)],
             memory: affinity(for_log, 0, Duration::ZERO),
             disk: reader(for_log),
         }
@@ -99,6 +105,8 @@ impl ThreadAffinity {
     #[expect(unsafe_code, reason = "no library wraps this call")]
     pub fn apply(&self) {
         let mut cores = CpuSet::new();
+        self.borrowed.iter().for_each(|&core| cores.set(core));
+        borrow_cores(cores);
         self.cores.iter().for_each(|&core| cores.set(core));
         let _ = sched_setaffinity(None, &cores);
         let attributes = libc::sched_attr {
@@ -131,6 +139,7 @@ mod tests {
         assert_eq!(cores_of(&plan.readers), [[2], [3]]);
         assert_eq!(cores_of(&plan.ingest), [[7]]);
         assert_eq!(cores_of(&plan.background), [[6, 7], [6, 7]]);
+        assert!(plan.background.iter().all(|thread| thread.borrowed == [2, 3]));
     }
 
     #[test]

@@ -226,6 +226,7 @@ impl Context {
     /// Lets other tasks have the thread. Work that computes calls this every few hundred microseconds.
     /// It also pauses here while memory is short.
     pub async fn give_way(&self) {
+        tidewell_resources::yield_borrowed_core();
         tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;
     }
