@@ -81,7 +81,9 @@ impl AffinityPlan {
         let (for_submitters, for_log) = rest.split_at(submitters);
         let ingest = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
         let background = if is_tied { for_log.len() } else { usable };
-        let reader = |own| affinity(own, READER_NICENESS, SHORT_TURN);
+        // On its own core a read thread meets only upkeep and other programs. A spare one must leave flushes their share.
+        let reader = |own| affinity(own, if is_tied { 0 } else { READER_NICENESS }, SHORT_TURN);
+        let spare_reader = affinity(for_log, BACKGROUND_NICENESS, SHORT_TURN);
         let upkeep = ThreadAffinity {
             borrowed: if is_tied { [for_reads, for_submitters].concat() } else { Vec::new() },
             ..affinity(for_log, BACKGROUND_NICENESS, Duration::ZERO)
@@ -89,13 +91,13 @@ impl AffinityPlan {
         AffinityPlan {
             is_tied,
             readers: for_reads.chunks(1).map(reader).collect(),
-            spare_readers: vec![reader(for_log); if is_tied { readers } else { 0 }],
+            spare_readers: vec![spare_reader; if is_tied { readers } else { 0 }],
             submitters: for_submitters.chunks(1).map(reader).collect(),
             http: vec![reader(for_reads); usable.div_ceil(4)],
             ingest: cores.rchunks(1).take(ingest).map(|it| affinity(it, 0, INGEST_TURN)).collect(),
             background: vec![upkeep; background.max(2)],
             memory: affinity(for_log, 0, Duration::ZERO),
-            disk: reader(for_log),
+            disk: affinity(for_log, READER_NICENESS, SHORT_TURN),
         }
     }
 }
@@ -159,6 +161,13 @@ mod tests {
                 plan.ingest.iter().chain(&plan.spare_readers).chain([&plan.memory, &plan.disk]);
             assert!(others.flat_map(|it| &it.cores).all(|core| log.contains(core)), "{count}");
         }
+    }
+
+    #[test]
+    fn no_read_thread_on_the_cores_of_the_log_comes_before_flushes() {
+        let plan = AffinityPlan::on(&Vec::from_iter(0..16), 16, true, 0);
+        assert_eq!(plan.spare_readers.len(), 7);
+        assert!(plan.spare_readers.iter().all(|it| it.priority >= plan.background[0].priority));
     }
 
     #[test]
