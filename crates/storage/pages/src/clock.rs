@@ -7,9 +7,14 @@
 //! that it has records of, and is far smaller. So a page loses its base long before its tail, and a
 //! miss stays one read until the tails alone no longer fit.
 //!
+//! The first tail that a tenant loses raises its floor, after which its next images must scan the deltas. So
+//! while a tenant has all its tails, none is worth less than their mean. The coldest tenant then loses its
+//! tails, and the others keep all of theirs.
+//!
 //! The hand evicts whatever is below a threshold, which follows a low quantile of what it sees.
 //! What lies below that quantile is in effect on probation for one revolution.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use tidewell_types::Lsn;
@@ -36,12 +41,32 @@ const BYTES_PER_READ: f32 = 4096.0;
 const REMEMBERED_WORTH: f32 = 1.0 / 16.0;
 /// One that holds only the place of a spilled page spares a read of the store, which counts as this many.
 const PLACE_WORTH: f32 = 16.0;
-/// A base that was replaced before any image job could want it serves only late reads. It spares this share.
+/// A base that has been replaced serves only late reads, which are about this share of all.
 const REPLACED_WORTH: f32 = 1.0 / 32.0;
+/// If it may be in no local layer, each of those would wait over a hundred times as long, for the store.
+const REPLACED_REMOTE_WORTH: f32 = 128.0 * REPLACED_WORTH;
+/// A tenant's mean heat is that of about so many of its leaves.
+const LEAVES_IN_MEAN: f32 = 64.0;
 /// One call looks at about this many entries, which takes a millisecond or two.
 const STEPS_PER_CALL: usize = 64 << 10;
 /// It measures the pool again after this many, or after a small part of a small pool.
 const STEPS_PER_MEASUREMENT: usize = 1024;
+
+/// The mean heat of the entries in the last leaves of one tenant that the hand has passed.
+#[derive(Default)]
+pub struct MeanHeat {
+    heat: f32,
+    entries: f32,
+}
+
+impl MeanHeat {
+    fn including(&mut self, leaf_heat: f32, entries: usize) -> f32 {
+        let kept = 1.0 - 1.0 / LEAVES_IN_MEAN;
+        self.heat = self.heat * kept + leaf_heat;
+        self.entries = self.entries * kept + entries as f32;
+        self.heat / self.entries
+    }
+}
 
 pub struct Hand {
     bucket: usize,
@@ -142,15 +167,21 @@ impl PagePool {
         must_move: bool,
     ) {
         let (owner, entries) = (leaves[position].owner.clone(), leaves[position].entries());
-        let [trimmed, flushed, floor] =
-            [&owner.trimmed, &owner.flushed, &owner.floor].map(|lsn| Lsn(lsn.load(Acquire)));
-        // The next images may be made at the flushed LSN. Unless the owner spills, it has those bases on the disk.
-        let spilled = if owner.spill.get().is_some() { flushed } else { Lsn(u64::MAX) };
-        let imaged = spilled.min(Lsn(owner.imaging.load(Acquire)));
+        let load = |lsn: &AtomicU64| Lsn(lsn.load(Acquire));
+        let [trimmed, flushed, floor] = [&owner.trimmed, &owner.flushed, &owner.floor].map(load);
+        let [read_from, imaging, images] =
+            [&owner.read_from, &owner.imaging, &owner.images].map(load);
+        // Unless the owner spills, the disk has the bases that late reads and the next images need.
+        let (current_from, late_worth) = match owner.spill.get() {
+            Some(_) => (load(&owner.durable), REPLACED_REMOTE_WORTH),
+            None => (Lsn(u64::MAX), REPLACED_WORTH),
+        };
         let has_flushed_tails = owner.tails.lock().bytes() > 0;
         prefetch_older_spans(entries);
         let leaf_heat: f32 = entries.iter().map(|entry| entry.heat).sum();
         let usual_heat = leaf_heat / (entries.len() as f32 + LEAF_WEIGHT);
+        let mean_heat = owner.heat.lock().including(leaf_heat, entries.len());
+        let least_tail_worth = if floor <= images { mean_heat } else { 0.0 };
         let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);
         self.retain(leaves, position, |_, entry| {
             trimmed_bytes += entry.trim(trimmed);
@@ -165,15 +196,22 @@ impl PagePool {
             }
             let had_base = entry.newest.base.is_some();
             let current = entry.base_beneath(entry.len() - 1);
-            let needed = entry.index_at(imaged).map_or(0, |at| entry.proven_base_beneath(at));
+            let beneath = |lsn| entry.index_at(lsn).map_or(0, |at| entry.proven_base_beneath(at));
+            let [first_current, first_late, imaged] =
+                [current_from, read_from, imaging].map(beneath);
             for (index, span) in entry.spans_mut().enumerate() {
                 if span.start > flushed {
                     break;
                 }
                 let Some(bytes) = span.base.as_ref().map(Base::memory_bytes) else { continue };
-                let reads = if index < needed { worth * REPLACED_WORTH } else { worth };
+                let is_needed = index >= first_current || index == imaged;
+                let reads = match is_needed {
+                    true => worth,
+                    false if index >= first_late => worth * late_worth,
+                    false => 0.0,
+                };
                 if hand.rejects(reads, bytes) {
-                    span.evict_base(Some(&*owner).filter(|_| index >= needed));
+                    span.evict_base(Some(&*owner).filter(|_| is_needed));
                     hand.note_eviction(bytes);
                     lost_pages += u64::from(index == current && reads > 0.0);
                 }
@@ -188,6 +226,7 @@ impl PagePool {
                 records => f32::max(records, 1.0),
             };
             let bytes = size_of::<Entry>() + spans().map(Span::tail_capacity).sum::<usize>();
+            let worth = if entry.changed_at > floor { worth.max(least_tail_worth) } else { worth };
             if !hand.rejects(worth * spared, bytes) {
                 return true;
             }

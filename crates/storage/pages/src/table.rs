@@ -9,6 +9,7 @@ use tidewell_layer::Version;
 use tidewell_resources::Charge;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo, pack, pack_quickly};
 
+use crate::clock::MeanHeat;
 use crate::entry::{Entry, LONG_CHAIN};
 use crate::leaf::LeafNo;
 use crate::pool::{Bucket, Leaves, PagePool, entry_in, position_in};
@@ -31,10 +32,18 @@ pub struct Owner {
     pub raised_to: Mutex<Lsn>,
     /// The layers have everything up to this LSN.
     pub flushed: AtomicU64,
+    /// The next images will be made at this LSN or above. It is at most `flushed`.
+    pub durable: AtomicU64,
     /// No read is expected below this LSN, which is at most `flushed`.
     pub trimmed: AtomicU64,
+    /// The lowest LSN that reads have lately asked for. It can be far above `trimmed` while images are made.
+    pub read_from: AtomicU64,
     /// The LSN at which images are being made, or else the highest.
     pub imaging: AtomicU64,
+    /// The LSN of the newest images. The table has all its tails while its floor is no higher.
+    pub images: AtomicU64,
+    /// How often its pages are read, as the [hand](crate::clock) has found them.
+    pub heat: parking_lot::Mutex<MeanHeat>,
     /// The flushed records in its tails.
     pub tails: parking_lot::Mutex<Charge>,
     pub leaves: Mutex<BTreeSet<LeafNo>>,
@@ -86,8 +95,12 @@ impl PageTable {
             floor: AtomicU64::new(flushed.0),
             raised_to: Mutex::new(flushed),
             flushed: AtomicU64::new(flushed.0),
+            durable: AtomicU64::new(flushed.0),
             trimmed: AtomicU64::new(flushed.0),
+            read_from: AtomicU64::new(0),
             imaging: AtomicU64::new(u64::MAX),
+            images: AtomicU64::new(0),
+            heat: Default::default(),
             tails: pool.tails.charge(0).into(),
             leaves: Mutex::new(BTreeSet::new()),
             spill: OnceLock::new(),

@@ -179,6 +179,7 @@ impl Rig {
         }
         self.table.count_tails(std::mem::take(&mut self.unflushed_tail_bytes));
         self.table.note_flushed(self.tip);
+        self.table.note_commit(Lsn(0), self.tip);
     }
 
     fn for_each_leaf(&self, act: impl Fn(LeafNo)) {
@@ -548,12 +549,15 @@ fn nothing_durable_rests_on_a_page_that_a_reader_has_computed() {
 }
 
 #[test]
-fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_an_image_job_may_need_it() {
-    for case in ["flushed", "unflushed", "unflushed and local", "imaging"] {
+fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_a_job_or_a_read_may_need_it() {
+    let expendable = ["passed", "passed beside a job", "late and local", "unflushed and local"];
+    for case in expendable.into_iter().chain(["late", "unflushed", "uncommitted", "imaging"]) {
         let mut rig = Rig::new(1);
-        if case == "unflushed and local" {
+        if case.ends_with("local") {
             rig.table = PageTable::new(&rig.pool, rig.tip);
         }
+        (0..640).for_each(|page| _ = rig.append(1, &[add(page)]));
+        let earliest = rig.tip;
         (0..640).for_each(|page| _ = rig.append(1, &[noise(page)]));
         rig.flush();
         let (past, limit_bytes) = (rig.tip, rig.pool.used_bytes());
@@ -564,18 +568,45 @@ fn a_replaced_base_is_evicted_before_those_of_colder_pages_unless_an_image_job_m
         if !case.starts_with("unflushed") {
             rig.flush();
         }
-        rig.table.note_imaging((case == "imaging").then_some(past));
+        match case {
+            "uncommitted" => rig.table.note_commit(Lsn(0), past),
+            "imaging" => rig.table.note_imaging(Some(past)),
+            "passed beside a job" => rig.table.note_imaging(Some(earliest)),
+            _ => {}
+        }
+        rig.table.note_read_from(if case.starts_with("late") { past } else { rig.tip });
         rig.evict_to(limit_bytes);
         let lacks = |page, lsn| rig.table.lacks(PageNo(page), Cursor::Base, lsn).is_some();
         let evicted = Vec::from_iter((0..320).filter(|&page| lacks(page, past)));
-        if ["flushed", "unflushed and local"].contains(&case) {
-            assert!((0..640).filter(|&page| lacks(page, rig.tip)).count() < 40);
-            assert!(evicted.len() > 280);
+        if expendable.contains(&case) {
+            assert!((0..640).filter(|&page| lacks(page, rig.tip)).count() < 40, "{case}");
+            assert!(evicted.len() > 280, "{case}");
         } else {
             assert!(evicted.len() < 160, "{case}");
         }
         (0..320).for_each(|page| _ = rig.check_read(PageNo(page), past, |_| ()));
     }
+}
+
+#[test]
+fn the_coldest_tenant_loses_its_tails_and_one_with_some_cold_pages_keeps_them_all() {
+    let mut rigs = [Rig::new(1), Rig::new(2)];
+    (rigs[1].pool, rigs[1].table) = (rigs[0].pool.clone(), PageTable::new(&rigs[0].pool, Lsn(0)));
+    // Every second page of the first is hot. All those of the second are warmer than the first's others.
+    for (rig, reads) in rigs.iter_mut().zip([[40, 0], [4, 4]]) {
+        for page in 0..1280 {
+            rig.append(1, &[add(page)]);
+            for _ in 0..reads[page as usize % 2] {
+                rig.table.read(PageNo(page), rig.tip, |_| ()).unwrap();
+            }
+        }
+        rig.flush();
+    }
+    let [hot, cold] = &rigs;
+    let limit_bytes = hot.pool.used_bytes() / 4 * 3;
+    hot.evict_to(limit_bytes);
+    assert!(hot.pool.used_bytes() <= limit_bytes);
+    assert_eq!([hot.table.floor(), cold.table.floor()], [Lsn(0), cold.tip]);
 }
 
 #[test]

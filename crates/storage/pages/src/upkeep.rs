@@ -62,6 +62,17 @@ impl PageTable {
         self.owner.trimmed.fetch_max(lsn.0, Release);
     }
 
+    /// Notes the lowest LSN that reads are asking for, so that the bases beneath it are evicted first.
+    pub fn note_read_from(&self, lsn: Lsn) {
+        self.owner.read_from.store(lsn.0, Release);
+    }
+
+    /// Notes the LSN of the newest committed `images`, and the `durable` one, at which the next may be made.
+    pub fn note_commit(&self, images: Lsn, durable: Lsn) {
+        self.owner.images.store(images.0, Release);
+        self.owner.durable.store(durable.0, Release);
+    }
+
     /// Notes the LSN of the images that are being made, if any, whose bases are then worth as much as current ones.
     pub fn note_imaging(&self, lsn: Option<Lsn>) {
         self.owner.imaging.store(lsn.map_or(u64::MAX, |lsn| lsn.0), Release);

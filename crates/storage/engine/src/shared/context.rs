@@ -210,12 +210,8 @@ impl Context {
     /// Whether flushes in progress have used up a quarter of the room that is kept for them. This
     /// must come before back-pressure does, or a busy tenant would be slowed for compaction's sake.
     pub fn flushes_are_behind(&self) -> bool {
-        self.memtables_pile_up() || self.log_memory_bytes() > self.config.log_memory_bytes
-    }
-
-    /// Whether flushes are behind for want of cores, and not only of the store or the disk.
-    pub fn memtables_pile_up(&self) -> bool {
         self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
+            || self.log_memory_bytes() > self.config.log_memory_bytes
     }
 
     /// How far compaction is behind, as the host [last found](crate::host).

@@ -60,10 +60,13 @@ impl Reader {
     pub fn new(context: Arc<Context>, index: Arc<Index>) -> Reader {
         let durable = index.durable();
         let progress = Progress { ingested: durable, durable, horizon: index.horizon() };
+        let (pages, view) =
+            (PageTable::new(&context.page_pool, durable.lsn), View::of_saved(index));
+        pages.note_commit(view.newest_image, durable.lsn);
         Reader {
-            pages: PageTable::new(&context.page_pool, durable.lsn),
+            pages,
             context,
-            view: ArcSwap::from_pointee(View::of_saved(index)),
+            view: ArcSwap::from_pointee(view),
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),
             traffic: TrafficCounter::default(),
             is_imaging: Mutex::default(),
@@ -129,7 +132,7 @@ impl Reader {
             let old = self.view.load_full();
             let new = Arc::new(old.with_index(index));
             let is_published = self.progress.send_if_modified(|progress| {
-                if !Arc::ptr_eq(&self.view.compare_and_swap(&old, new), &old) {
+                if !Arc::ptr_eq(&self.view.compare_and_swap(&old, new.clone()), &old) {
                     return false;
                 }
                 let durable = index.durable();
@@ -142,7 +145,7 @@ impl Reader {
                 true
             });
             if is_published {
-                return;
+                return self.pages.note_commit(new.newest_image, new.durable);
             }
         }
     }

@@ -54,6 +54,7 @@ pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error>
 fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     let Reader { context, watermark, view, pages, .. } = &attachment.reader;
     watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
+    pages.note_read_from(watermark.get());
     let needed = watermark.get().min(pages.imaging());
     let recent = &view.load().recent;
     let frozen = recent.iter().filter(|layer| layer.end().is_some());
