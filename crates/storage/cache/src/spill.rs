@@ -5,7 +5,7 @@
 //! therefore be lost. No index names a segment, and so a restart removes them all.
 //!
 //! ```text
-//! segment = (record checksum:u32)*
+//! segment = (record checksum:u32 padding)*
 //! ```
 //!
 //! The checksum also covers the log's identity and the record's place, because files are written over.
@@ -33,6 +33,9 @@ use crate::staging::Stage;
 /// A segment that is not full by then is written as it is, so that an idle tenant keeps no memory.
 const LONGEST_OPEN: Duration = Duration::from_secs(5);
 
+/// Records begin at multiples of this, which leaves a place two more bits.
+const ALIGNMENT: usize = 4;
+
 /// Where a record is, with its checksum.
 struct Place {
     segment: u32,
@@ -40,17 +43,18 @@ struct Place {
 }
 
 impl Place {
-    /// The segment takes 29 bits, the offset 20 and the length 14, which leaves the highest bit to the caller.
-    /// `None` if they do not fit.
+    /// The segment takes 29 bits, the aligned offset 18 and the length 14. `None` if they do not fit.
     fn encode(&self) -> Option<NonZeroU64> {
         let (segment, Range { start, end }) = (u64::from(self.segment), self.range.clone());
-        let fits = segment >> 29 == 0 && start >> 20 == 0 && (end - start) >> 14 == 0;
-        NonZeroU64::new(segment << 34 | start << 14 | (end - start)).filter(|_| fits)
+        let (offset, bytes) = (start / ALIGNMENT as u64, end - start);
+        let fits = segment >> 29 == 0 && offset >> 18 == 0 && bytes >> 14 == 0;
+        NonZeroU64::new(segment << 32 | offset << 14 | bytes).filter(|_| fits)
     }
 
     fn decode(place: NonZeroU64) -> Place {
-        let (start, bytes) = (place.get() << 30 >> 44, place.get() << 50 >> 50);
-        Place { segment: (place.get() >> 34) as u32, range: start..start + bytes }
+        let (offset, bytes) = (place.get() << 32 >> 46, place.get() << 50 >> 50);
+        let start = offset * ALIGNMENT as u64;
+        Place { segment: (place.get() >> 32) as u32, range: start..start + bytes }
     }
 }
 
@@ -81,29 +85,44 @@ pub struct SpillLog {
 }
 
 impl SpillLog {
+    /// A place takes so many low bits, and leaves the others to the caller.
+    pub const PLACE_BITS: u32 = 61;
+    /// No record is longer, with its checksum.
+    pub const MOST_RECORD_BYTES: u64 = (1 << 14) - 1;
+
     pub(crate) fn new(stage: Arc<Stage>, tenant: TenantName, id: LayerId) -> Arc<SpillLog> {
         Arc::new(SpillLog { stage, tenant, id, segments: Mutex::default() })
+    }
+
+    /// Whose log it is.
+    pub fn tenant(&self) -> &TenantName {
+        &self.tenant
     }
 
     /// Takes a record that is as of `lsn`, and tells its place. It refuses rather than wait for the disk.
     pub fn append(self: &Arc<Self>, lsn: Lsn, record: &[u8]) -> Option<NonZeroU64> {
         let (stage, bytes) = (&self.stage, (record.len() + size_of::<u32>()) as u64);
+        if bytes > Self::MOST_RECORD_BYTES {
+            return None;
+        }
+        let padded_bytes = (bytes as usize).next_multiple_of(ALIGNMENT);
         let segments = &mut *self.segments.lock();
         if segments
             .open
             .as_ref()
-            .is_some_and(|it| it.data.len() + bytes as usize > it.data.capacity())
+            .is_some_and(|it| it.data.len() + padded_bytes > it.data.capacity())
         {
             self.seal(segments);
         }
         if segments.open.is_none() {
-            segments.open = self.open(segments, bytes);
+            segments.open = self.open(segments, padded_bytes as u64);
         }
         let OpenSegment { data, newest, .. } = segments.open.as_mut()?;
         let start = data.len() as u64;
         let place = Place { segment: segments.number, range: start..start + bytes }.encode()?;
         data.extend_from_slice(record);
         data.extend_from_slice(&self.checksum(place, record));
+        data.resize(start as usize + padded_bytes, 0);
         *newest = lsn.max(*newest);
         stage.spilled_bytes.inc_by(bytes);
         Some(place)

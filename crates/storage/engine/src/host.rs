@@ -53,6 +53,7 @@ pub use self::usage::Usage;
 use crate::heat;
 use crate::shared::config::Config;
 use crate::shared::context::Context;
+use crate::shared::fold_queue::CONCURRENT_FOLDS;
 use crate::shared::memory_split::MemorySplit;
 use crate::shared::receipts::Receipts;
 use crate::state::lease::SharedLease;
@@ -148,6 +149,7 @@ impl Host {
         let stopped = host.stopped.clone();
         urgent.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
         host.spawn(host.clone().ask_for_images_when_short());
+        (0..CONCURRENT_FOLDS).for_each(|_| host.spawn(host.clone().keep_folding()));
         background.spawn(async move { context.deleter.run(stopped).await });
         host
     }
@@ -193,6 +195,17 @@ impl Host {
     /// Stops or resumes starting compactions that nobody asked for.
     pub fn pause_compaction(&self, paused: bool) {
         self.context.compaction_paused.send_replace(paused);
+    }
+
+    /// Folds the spilled tails of the pages in the queue, one page at a time.
+    async fn keep_folding(self: Arc<Self>) {
+        loop {
+            let (name, page) = self.context.folds.pop().await;
+            if let Some(tenant) = self.attached(&name) {
+                Box::pin(tenant.0.reader.fold_spilled_tails(page)).await;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
     }
 
     /// Runs a job in the background until it finishes or the host stops.

@@ -183,7 +183,7 @@ impl PagePool {
         let mean_heat = owner.heat.lock().including(leaf_heat, entries.len());
         let least_tail_worth = if floor <= images { mean_heat } else { 0.0 };
         let (mut trimmed_bytes, mut shed_bytes, mut lost_pages) = (0, 0, 0);
-        self.retain(leaves, position, |_, entry| {
+        self.retain(leaves, position, |page, entry| {
             trimmed_bytes += entry.trim(trimmed);
             let worth = worth(entry.heat, usual_heat);
             entry.heat *= hand.fading;
@@ -234,7 +234,7 @@ impl PagePool {
             if !has_flushed_tails && entry.changed_at > flushed && entry.newest.records > 0 {
                 return true;
             }
-            let spilled = entry.spill_tail(&owner, flushed);
+            let spilled = entry.spill_tail(&owner, page, flushed);
             // Damage is left for the page's next use to report.
             let freed_bytes = entry.shed(&self.arena, flushed).unwrap_or(0);
             shed_bytes += freed_bytes;

@@ -28,8 +28,9 @@ pub trait Spill: Send + Sync {
     /// Where the `packed` base of a span that starts at `lsn` will be. It has been at `place` before.
     fn keep(&self, lsn: Lsn, packed: &[u8], place: Option<Place>) -> Option<Place>;
 
-    /// Where the page will be that `records` make of the one at `beneath`. The last of them is at `lsn`.
-    fn keep_tail(&self, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place>;
+    /// Where `page` will be once `records` have changed the one at `beneath`. The last of them is at `lsn`.
+    fn keep_tail(&self, page: PageNo, lsn: Lsn, records: &[&[u8]], beneath: Place)
+    -> Option<Place>;
 }
 
 impl Span {
@@ -51,7 +52,7 @@ pub struct SpilledTail {
 
 impl Entry {
     /// Spills the records up to `through`, which are about to be shed, if the base beneath them is spilled.
-    pub fn spill_tail(&self, owner: &Owner, through: Lsn) -> Option<SpilledTail> {
+    pub fn spill_tail(&self, owner: &Owner, page: PageNo, through: Lsn) -> Option<SpilledTail> {
         let last = self.index_at(through)?;
         let first = self.base_beneath(last);
         let beneath = self.span(first).place.filter(|&place| place != PLACE_WANTED)?;
@@ -63,7 +64,7 @@ impl Entry {
             }
         }
         let (lsn, spill) = (newest?, owner.spill.get()?.upgrade()?);
-        Some(SpilledTail { lsn, place: spill.keep_tail(lsn, &records, beneath)? })
+        Some(SpilledTail { lsn, place: spill.keep_tail(page, lsn, &records, beneath)? })
     }
 
     /// Gives that place to the span which shedding has left at the bottom, and tells whether there is one.
@@ -87,6 +88,19 @@ impl PageTable {
         let mut leaves = self.lock(page);
         let span = entry_in(&mut leaves, &self.owner, page)?.first_span(from, through)?;
         span.place.filter(|_| span.base.is_none() && span.will_do_for(from))
+    }
+
+    /// The LSN and the place of the newest base of `page`, if that base is not in memory.
+    pub fn spilled_at_tip(&self, page: PageNo) -> Option<(Lsn, Place)> {
+        let mut leaves = self.lock(page);
+        let entry = entry_in(&mut leaves, &self.owner, page)?;
+        let span = entry.first_span(Cursor::Base, Lsn(u64::MAX))?;
+        Some((span.start, span.place.filter(|_| span.base.is_none())?))
+    }
+
+    /// Notes that the base at `old` is at `new` too, unless `page` has no more use for it.
+    pub fn replace_place(&self, page: PageNo, old: Place, new: Place) {
+        self.with_span_at(page, old, |span| span.place = Some(new));
     }
 
     /// Gives `page` back the `base` that was read from `place`, unless it has no more use for that.

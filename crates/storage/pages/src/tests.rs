@@ -39,7 +39,7 @@ impl Spill for Spilled {
         })
     }
 
-    fn keep_tail(&self, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place> {
+    fn keep_tail(&self, _: PageNo, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place> {
         let (mut contents, mut packed) = ([0; PAGE_BYTES], Vec::new());
         let base = self.0.lock()[beneath.get() as usize - 1].clone();
         tidewell_types::Record::PackedBase(&base).apply(&SyntheticRedo, &mut contents).unwrap();

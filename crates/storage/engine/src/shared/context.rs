@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::compact::scheduler::CompactionScheduler;
 use crate::shared::check_window::CheckWindow;
 use crate::shared::config::Config;
+use crate::shared::fold_queue::FoldQueue;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::memory_split::TAIL_SHARE;
@@ -90,6 +91,7 @@ pub struct Context {
     pub preload_turns: [Semaphore; 2],
     pub cold_cut_turns: Semaphore,
     pub tail_load_turns: Semaphore,
+    pub folds: Arc<FoldQueue>,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
     /// The leader's clock when it last answered a heartbeat, or 0.
@@ -144,6 +146,7 @@ impl Context {
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             tail_load_turns: Semaphore::new(CONCURRENT_TAIL_LOADS),
+            folds: Arc::default(),
             heat_is_crowded: AtomicBool::new(false),
             leader_unix_ms: AtomicU64::new(0),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),

@@ -4,6 +4,7 @@ pub mod check_window;
 pub mod commit_metrics;
 pub mod config;
 pub mod context;
+pub mod fold_queue;
 pub mod index_memory;
 pub mod load_memory;
 pub mod memory_split;

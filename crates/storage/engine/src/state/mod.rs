@@ -21,6 +21,7 @@ pub mod read_failure;
 pub mod read_watermark;
 pub mod reader;
 pub mod size_limit;
+pub mod spilled_tails;
 pub mod tail_load;
 pub mod traffic;
 pub mod view;

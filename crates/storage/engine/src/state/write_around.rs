@@ -7,31 +7,26 @@
 //! The price is paid by reads of history and by a restart, which fetch such layers from the store.
 //!
 //! The same log takes the bases that readers have had from the store. The disk caches layers by the extent,
-//! which does nothing for a hot set that is scattered over a large tenant. And it takes the tails that are shed
-//! above any spilled base, so that such a page does not go back to the store when it is written to:
-//!
-//! ```text
-//! spilled_tail = place_beneath:u64 (length:u16 record{length})+
-//! ```
+//! which does nothing for a hot set that is scattered over a large tenant. And it takes the
+//! [tails](super::spilled_tails) that are shed above any spilled base.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_cache::SpillLog;
 use tidewell_layer::{LayerId, Stratum};
 use tidewell_pages::{Cursor, PLACE_WANTED, Place, Spill};
 use tidewell_store::Priority;
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Record, Redo, pack};
+use tidewell_types::{Lsn, PageNo};
 
 use crate::compact::BYTES_PER_READ;
+use crate::shared::fold_queue::FoldQueue;
 use crate::state::attachment::Attachment;
 use crate::state::reader::Reader;
-
-/// Is set in the place of a spilled tail.
-const TAIL_BIT: u64 = 1 << 63;
+use crate::state::spilled_tails::{append_tail, in_log, read_chain, tails_at};
 
 #[derive(Default)]
 pub struct WriteAround {
@@ -41,7 +36,7 @@ pub struct WriteAround {
     history_reads: AtomicU64,
     /// A base whose LSN is in this range may be in no local layer.
     remote: Mutex<Range<Lsn>>,
-    log: OnceLock<Arc<SpillLog>>,
+    log: OnceLock<(Arc<SpillLog>, Arc<FoldQueue>)>,
 }
 
 /// A base that has been read from the spill log.
@@ -49,13 +44,11 @@ pub struct Spilled {
     page: PageNo,
     place: Place,
     packed: Bytes,
-    /// How many reads that took.
-    reads: usize,
 }
 
 impl Spill for WriteAround {
     fn keep(&self, lsn: Lsn, packed: &[u8], place: Option<Place>) -> Option<Place> {
-        let log = self.log.get()?;
+        let log = self.log()?;
         match place {
             Some(PLACE_WANTED) => log.append(lsn, packed),
             Some(place) if log.has(in_log(place)?) => Some(place),
@@ -64,18 +57,24 @@ impl Spill for WriteAround {
         }
     }
 
-    fn keep_tail(&self, lsn: Lsn, records: &[&[u8]], beneath: Place) -> Option<Place> {
-        let log = self.log.get().filter(|log| in_log(beneath).is_some_and(|it| log.has(it)))?;
-        let mut tail = beneath.get().to_le_bytes().to_vec();
-        for record in records {
-            tail.extend((record.len() as u16).to_le_bytes());
-            tail.extend_from_slice(record);
-        }
-        Some(log.append(lsn, &tail)? | TAIL_BIT)
+    fn keep_tail(
+        &self,
+        page: PageNo,
+        lsn: Lsn,
+        records: &[&[u8]],
+        beneath: Place,
+    ) -> Option<Place> {
+        let (log, folds) = self.log.get()?;
+        append_tail((log, folds), (page, lsn), records, beneath)
     }
 }
 
 impl WriteAround {
+    /// The tenant's spill log, once it has needed one.
+    pub fn log(&self) -> Option<&Arc<SpillLog>> {
+        self.log.get().map(|(log, _)| log)
+    }
+
     /// Whether the tenant's new deltas take no room on the disk.
     pub fn is_on(&self) -> bool {
         self.is_on.load(Relaxed)
@@ -87,7 +86,7 @@ impl WriteAround {
 
     /// Removes the spilled bases.
     pub async fn evict(&self) {
-        if let Some(log) = self.log.get() {
+        if let Some(log) = self.log() {
             log.release_through(Lsn(u64::MAX)).await;
         }
     }
@@ -133,7 +132,7 @@ impl Attachment {
     /// Stops spilling the bases that committed `images` have covered, if those are on the disk.
     pub fn note_images(&self, images: &Stratum) {
         let Reader { context, write_around, .. } = &self.reader;
-        let Some(log) = write_around.log.get() else { return };
+        let Some(log) = write_around.log() else { return };
         let mut layers = images.tiles().iter().map(|tile| &tile.layer);
         if layers.all(|layer| context.cache.local_bytes(layer) == layer.bytes) {
             let remote = &mut *write_around.remote.lock();
@@ -173,7 +172,8 @@ impl Reader {
         write_around.log.get_or_init(|| {
             pages.spill_to(Arc::downgrade(write_around) as _);
             let tenant = view.load().index.namespace().tenant.clone();
-            context.cache.spill_log(tenant, LayerId(context.store.nonce().to_le_bytes()))
+            let id = LayerId(context.store.nonce().to_le_bytes());
+            (context.cache.spill_log(tenant, id), context.folds.clone())
         });
     }
 
@@ -184,50 +184,26 @@ impl Reader {
         from: Cursor,
         priority: Priority,
     ) -> Option<Spilled> {
-        let log = self.write_around.log.get()?;
+        let log = self.write_around.log()?;
         let place = self.pages.spilled(page, from, lsn)?;
-        let (mut next, mut tails) = (place, Vec::new());
-        while next.get() & TAIL_BIT != 0 {
-            let mut tail = log.read(in_log(next)?, priority).await?;
-            next = Place::new(tail.try_get_u64_le().ok()?)?;
-            tails.push(tail);
-        }
-        let mut packed = log.read(next, priority).await?;
-        if !tails.is_empty() {
-            packed = apply_tails(&*self.context.redo, &packed, &tails)?;
-        }
-        Some(Spilled { page, place, packed, reads: 1 + tails.len() })
+        let packed = match tails_at(place) {
+            0 => log.read(place, priority).await?,
+            _ => Box::pin(read_chain(&self.context, log, place, priority)).await?,
+        };
+        Some(Spilled { page, place, packed })
     }
 
     /// Puts it back into the page table. A walk must follow at once, before it is evicted again.
     ///
     /// A page that has taken more than two reads will be spilled anew, in one piece.
-    pub fn restore(&self, Spilled { page, place, packed, reads }: Spilled) -> Place {
+    pub fn restore(&self, Spilled { page, place, packed }: Spilled) -> Place {
         self.pages.restore(page, place, self.context.page_pool.copy_base(&packed));
-        if reads > 2 {
+        if tails_at(place) > 1 {
             self.pages.respill(page, place);
         }
         self.context.note_cached_base();
         place
     }
-}
-
-fn in_log(place: Place) -> Option<Place> {
-    Place::new(place.get() & !TAIL_BIT)
-}
-
-/// The packed page that `tails`, of which the newest comes first, make of a `packed` base.
-#[inline(never)]
-fn apply_tails(redo: &dyn Redo, packed: &[u8], tails: &[Bytes]) -> Option<Bytes> {
-    let (mut contents, mut result) = ([0; PAGE_BYTES], Vec::new());
-    Record::PackedBase(packed).apply(redo, &mut contents).ok()?;
-    for mut tail in tails.iter().rev().map(|tail| &tail[..]) {
-        while let Ok(length) = tail.try_get_u16_le() {
-            redo.apply(tail.split_off(..usize::from(length))?, &mut contents).ok()?;
-        }
-    }
-    pack(&redo.base_of(&contents), &mut result);
-    Some(result.into())
 }
 
 fn after(lsn: Lsn) -> Lsn {

@@ -1,6 +1,6 @@
 //! A hot set that is scattered over a tenant which is far larger than the disk.
 
-use tidewell_types::{Change, PageNo};
+use tidewell_types::{Change, PAGE_BYTES, PageNo};
 use tokio::time::sleep;
 
 use crate::checked::Checked;
@@ -16,6 +16,10 @@ fn hot() -> impl Iterator<Item = u64> + Clone {
 
 /// A tenant of 50 MB, on a new server with a disk of 16 MB and a cache of 1 MB.
 async fn on_a_small_server(has_deltas: bool) -> (Server, Checked) {
+    on_a_disk_of(16 << 20, has_deltas).await
+}
+
+async fn on_a_disk_of(disk_bytes: u64, has_deltas: bool) -> (Server, Checked) {
     let first = Server::new(Setup::manual().without_inline_layers().without_disk());
     let mut checked = Checked::create(&first, "t").await;
     for start in (0..PAGES).step_by(256) {
@@ -32,7 +36,7 @@ async fn on_a_small_server(has_deltas: bool) -> (Server, Checked) {
         checked.append(entries).await;
         checked.flush().await;
     }
-    let setup = Setup { disk_bytes: 16 << 20, ..first.setup.clone() };
+    let setup = Setup { disk_bytes, ..first.setup.clone() };
     let server = first.neighbour_with(setup.with(|config| config.cache_memory_bytes = 1 << 20));
     let checked = checked.successor(&server).await;
     (server, checked)
@@ -103,6 +107,45 @@ fn a_scattered_hot_set_stays_on_the_disk_while_its_tails_are_shed() {
         println!("{remote:?}");
         assert!(server.metric("shed_tails_total") > hot().count() as u64);
         assert!(remote.iter().sum::<usize>() <= 5 * hot().count() / 10, "{remote:?}");
+    });
+}
+
+/// Changes every hot page in each of so many commits, whose tails are shed while nobody reads them.
+async fn shed_often(server: &Server, checked: &mut Checked, commits: u16) {
+    for offset in 0..commits {
+        let entries = Vec::from_iter(hot().map(|page| {
+            let mut data = vec![0; 3000];
+            checked.random.fill(&mut data);
+            vec![(PageNo(page), Change::Shift { offset, data })]
+        }));
+        checked.append(entries).await;
+        checked.flush().await;
+        settle().await;
+    }
+    assert!(server.metric("shed_tails_total") > u64::from(commits) / 2 * hot().count() as u64);
+}
+
+#[test]
+fn a_spilled_page_takes_a_few_reads_of_the_disk_however_often_its_tail_was_shed() {
+    simulate(async {
+        let ((server, mut checked), mut spilled) =
+            (on_a_disk_of(512 << 20, false).await, Vec::new());
+        for page in hot().map(PageNo) {
+            let pages = &mut [(page, &mut [0; PAGE_BYTES], false)];
+            checked.tenant.read(checked.tip(), pages, SECOND).await.unwrap();
+            spilled.extend(pages[0].2.then_some(page));
+            sleep(SECOND / 10).await;
+        }
+        assert!(spilled.len() >= 10, "only {} pages came from the store", spilled.len());
+        shed_often(&server, &mut checked, 18).await;
+        let mut reads = Vec::new();
+        for page in spilled {
+            let before = server.metric("disk_reads_total");
+            checked.try_check(page, checked.tip()).await.unwrap();
+            reads.push(server.metric("disk_reads_total") - before);
+        }
+        // A whole chain would take about 19 reads. So do the layers, for a page whose entry has been evicted.
+        assert!(reads.iter().filter(|&&reads| reads <= 8).count() >= reads.len() / 4, "{reads:?}");
     });
 }
 

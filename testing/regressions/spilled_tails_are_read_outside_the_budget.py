@@ -1,4 +1,4 @@
-"""Reads of pages with many spilled tails take a server to twice its --memory-mb.
+"""Reads of pages whose tails were spilled many times must keep a server within its --memory-mb.
 
 A tenant of 490 MB is read at random, which keeps the cache full. 256 other pages are read once from the store, and
 are then changed by 100 commits while nobody reads them. Then eight clients read those pages. There is no fault.

@@ -1,4 +1,4 @@
-"""On a disk of 2,000 reads a second, a read of pages with many spilled tails fails however often it is repeated.
+"""On a disk of 2,000 reads a second, a read of pages whose tails were spilled many times must be answered.
 
 The load is that of spilled_tails_are_read_outside_the_budget.py, with smaller patches. When it has ended, one client
 repeats one read of 256 pages for a minute, on an idle server. This needs root, /dev/fuse and a loop device.
