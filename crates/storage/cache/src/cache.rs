@@ -288,14 +288,9 @@ impl LayerCache {
         SpillLog::new(self.stage.clone(), tenant, id)
     }
 
-    /// Adds the number of readers that are waiting for the disk now to a mean of about 16 such samples.
-    pub fn sample_disk_demand(&self) {
-        self.disk_cache.sample_demand();
-    }
-
     /// Whether there is always a reader waiting for the disk, on average, whom a write would delay.
     pub fn is_disk_in_demand(&self) -> bool {
-        self.disk_cache.is_in_demand()
+        self.disk_cache.queue.is_in_demand()
     }
 
     /// Resolves when every layer that has been staged so far has finished its writes to the disk.

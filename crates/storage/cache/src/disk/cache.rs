@@ -73,8 +73,6 @@ pub struct DiskCache {
     is_expiring: Mutex<bool>,
     /// The tenants that may have been deleted since its last round. Their pages must leave the spares too.
     departed: Mutex<HashSet<TenantName>>,
-    /// See [`LayerCache::sample_disk_demand`](crate::LayerCache::sample_disk_demand).
-    mean_readers: Mutex<f32>,
     /// Whether a task is removing the files that failed writes have left.
     is_tidying: Mutex<bool>,
     background: Handle,
@@ -97,7 +95,6 @@ impl DiskCache {
             failed_at: Mutex::new(None),
             is_expiring: Mutex::default(),
             departed: Mutex::default(),
-            mean_readers: Mutex::default(),
             is_tidying: Mutex::default(),
             background,
             metrics,
@@ -138,15 +135,6 @@ impl DiskCache {
         {
             extent_table.record_read(extent, offset);
         }
-    }
-
-    pub fn sample_demand(&self) {
-        let mean = &mut *self.mean_readers.lock();
-        *mean += (self.queue.readers() as f32 - *mean) / 16.0;
-    }
-
-    pub fn is_in_demand(&self) -> bool {
-        *self.mean_readers.lock() >= 1.0
     }
 
     /// Whether the disk has stopped answering reads or changes.
@@ -461,7 +449,7 @@ impl DiskCache {
             sleep(SPARE_LIFE).await;
             for (key, tenant) in spares {
                 let has_left = departed.contains(&tenant) || self.departed.lock().contains(&tenant);
-                if has_left || !self.is_in_demand() {
+                if has_left || !self.queue.is_in_demand() {
                     self.evict([key].into_iter(), Disposal::Remove).await;
                 }
             }

@@ -1,6 +1,7 @@
 //! Reads and writes of the local disk, and the order in which they reach the device.
 
 pub mod aligned;
+pub mod demand;
 pub mod fair_queue;
 pub mod file_system;
 pub mod late_files;

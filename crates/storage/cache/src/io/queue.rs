@@ -19,13 +19,14 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_resources::{Charge, DebtGauge, Meter};
+use tidewell_resources::DebtGauge;
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use crate::disk::watchdog::{Call, Lane, Watchdog};
 use crate::io::aligned::ALIGNMENT;
+use crate::io::demand::{CountedRead, Demand};
 use crate::io::fair_queue::FairQueue;
 use crate::io::file_system::FileSystem;
 use crate::io::miss_queue::MissQueue;
@@ -150,8 +151,8 @@ struct Share {
 pub struct DiskQueue {
     files: Arc<dyn FileSystem>,
     shares: [Mutex<Share>; 6],
-    /// Counts the readers' small reads that are in flight, and not bytes.
-    reads: Meter,
+    /// The readers' small reads that are in flight.
+    reads: Arc<Demand>,
     /// Those of them that wait for a thread of the pool.
     waiting_reads: Mutex<MissQueue<Work>>,
     pieces_since_a_read: AtomicU32,
@@ -202,15 +203,15 @@ impl DiskQueue {
         self.shares[Class::Change as usize].lock().waiting.len() > 0
     }
 
-    /// How many small reads of readers are in flight.
-    pub fn readers(&self) -> u64 {
-        self.reads.bytes()
+    /// Whether a reader has lately been waiting for the disk all the time, on average.
+    pub fn is_in_demand(&self) -> bool {
+        self.reads.mean_readers() >= 1.0
     }
 
     /// Counts a reader's small read, which does not wait here, for as long as the result lives.
-    pub fn count_read(&self) -> Charge {
+    pub fn count_read(&self) -> CountedRead {
         self.pieces_since_a_read.store(0, Relaxed);
-        self.reads.charge(1)
+        self.reads.count_read()
     }
 
     /// Whether a reader's small read from this thread would be served [in time](MissQueue::is_in_time).
@@ -303,7 +304,7 @@ impl DiskQueue {
         let is_compactions = matches!(class, Class::Compaction | Class::Scan | Class::Lookup);
         let debt = if is_compactions { self.debt.get().share() } else { 0.0 };
         let for_debt_bytes = (2.0 * debt * LARGEST_PIECE_BYTES as f64) as usize;
-        class.allowance_bytes(since.elapsed(), self.reads.bytes() as usize).max(for_debt_bytes)
+        class.allowance_bytes(since.elapsed(), self.reads.readers()).max(for_debt_bytes)
     }
 
     fn next_piece_bytes(&self, class: Class, since: Instant) -> usize {

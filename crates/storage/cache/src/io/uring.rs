@@ -23,7 +23,6 @@ use futures::channel::oneshot;
 use io_uring::{IoUring, Probe, opcode, types};
 use rustix::io::Errno;
 use slab::Slab;
-use tidewell_resources::Charge;
 use tidewell_types::TenantName;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -33,6 +32,7 @@ use tokio::time::sleep;
 use crate::disk::watchdog::{Call, Lane};
 use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
+use crate::io::demand::CountedRead;
 use crate::io::fair_queue::FairQueue;
 use crate::io::miss_queue::MissQueue;
 use crate::io::queue::DiskQueue;
@@ -102,7 +102,7 @@ struct InFlight {
     /// Closed before the file may be removed, since the last close of a removed file writes to the disk.
     opened: Arc<File>,
     transfer: Transfer,
-    _counted: Charge,
+    _counted: CountedRead,
     has_been_seen: bool,
     /// Set once it is slow.
     call: Option<Call>,

@@ -211,22 +211,27 @@ async fn no_file_stays_open_on_a_disk_that_needs_repair() {
 async fn a_disk_that_is_in_demand_keeps_its_spares_until_it_is_calm_or_their_tenant_leaves() {
     for does_leave in [false, true] {
         let (rig, disk) = rig_with(|_| {});
-        let (replaced, read) = (rig.local(1, SMALL).await, rig.local(2, SMALL).await);
-        disk.set(Behaviour { service_time: Duration::from_millis(10), ..SOUND });
-        let readers = rig.stampede(&read, SMALL, 40);
-        sleep(Duration::from_millis(50)).await;
-        rig.cache.sample_disk_demand();
-        readers.all_served().await;
-        assert!(rig.cache.is_disk_in_demand());
+        let (replaced, other) = (rig.local(1, SMALL).await, rig.local(2, SMALL).await);
+        let read = rig.local(3, SMALL).await;
+        disk.set(Behaviour { service_time: Duration::from_millis(100), ..SOUND });
+        let keep_reading = async |seconds| {
+            let end = Instant::now() + Duration::from_secs(seconds);
+            while Instant::now() < end {
+                rig.stampede(&read, SMALL, 6).all_served().await;
+            }
+            assert!(rig.cache.is_disk_in_demand());
+        };
+        keep_reading(2).await;
 
         rig.cache.recycle(&replaced).await;
-        sleep(Duration::from_secs(300)).await;
-        assert_eq!(rig.files().len(), 2);
-        match does_leave {
-            true => rig.cache.evict(&read).await,
-            false => (0..50).for_each(|_| rig.cache.sample_disk_demand()),
+        keep_reading(300).await;
+        assert_eq!(rig.files().len(), 3);
+        if does_leave {
+            rig.cache.evict(&other).await;
+            keep_reading(60).await;
+        } else {
+            settle().await;
         }
-        settle().await;
-        assert_eq!(rig.files().len(), usize::from(!does_leave));
+        assert_eq!(rig.files().len(), 1 + usize::from(!does_leave));
     }
 }

@@ -48,7 +48,6 @@ impl Host {
             };
             self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
-            self.context.cache.sample_disk_demand();
             let memory_target = self.context.allow_for_log(config.open_memory_target());
             // Memtables stay above the target while they are flushed, and a choice looks at every tenant.
             let ingested_bytes = self.context.metrics.ingested_bytes.get();
