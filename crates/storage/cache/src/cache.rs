@@ -84,6 +84,12 @@ pub struct Sourced<T> {
     pub waited_on_store: bool,
 }
 
+/// Decides whether one request may wait for the store. It is asked before anything is fetched for it.
+pub trait StoreAdmission: Send + Sync {
+    /// Once this has been true, it stays so.
+    fn admit(&self) -> bool;
+}
+
 /// See the crate's description.
 pub struct LayerCache {
     chunks: ChunkPool,
@@ -221,6 +227,19 @@ impl LayerCache {
         self.table_loads.join(layer.id, &runtime, load).await
     }
 
+    /// Fails if a reader would wait for the store for a layer's table, and its `admission` forbids that.
+    pub fn admit_for_table(
+        &self,
+        layer: &Layer,
+        admission: Option<&dyn StoreAdmission>,
+    ) -> Result<(), Error> {
+        let is_local = self.locate_table(layer) <= Location::Disk;
+        match is_local && !self.have_disk_reads_stalled() || self.table_cached(layer).is_some() {
+            true => Ok(()),
+            false => admit(admission),
+        }
+    }
+
     /// The bytes that asking for a layer's table now would add to those that are being loaded.
     pub fn table_load_bytes(&self, layer: &Layer) -> u64 {
         if self.table_cached(layer).is_some() || self.table_loads.has(&layer.id) {
@@ -265,7 +284,7 @@ impl LayerCache {
         let span = |numbers| excerpt.span(numbers);
         let check = |bytes: &Bytes| check_blocks_at(layer, span, numbers.clone(), bytes);
         let span = span(numbers.clone());
-        Ok(self.read_checked(layer, span, priority, check).await?.value)
+        Ok(self.read_checked(layer, span, priority, None, check).await?.value)
     }
 
     /// Brings layers onto the disk before they are read.
@@ -513,7 +532,7 @@ impl LayerCache {
             Table::check(layer.id, tail.start, &tail_of(bytes)).map(|plain| (plain, bytes.clone()))
         };
         let Sourced { value: (plain_bytes, bytes), waited_on_store } =
-            self.read_checked(&layer, start..tail.end, priority, check).await?;
+            self.read_checked(&layer, start..tail.end, priority, None, check).await?;
         let (id, framed) = (layer.id, tail_of(&bytes));
         let decode = move || Table::decode(id, tail.start, &framed);
         let abandoned = async {
@@ -529,7 +548,7 @@ impl LayerCache {
             // No checksum covers the footer's version, so this copy alone may be damaged.
             let decode = |bytes: &Bytes| Table::decode(id, tail.start, bytes);
             let Sourced { value, waited_on_store } =
-                self.read_checked(&layer, layer.tail(), priority, decode).await?;
+                self.read_checked(&layer, layer.tail(), priority, None, decode).await?;
             return Ok(Sourced { value: self.memory.insert_table(id, value), waited_on_store });
         };
         let table = self.memory.insert_table(layer.id, table);
@@ -550,12 +569,13 @@ impl LayerCache {
         layer: &Arc<Layer>,
         range: Range<u64>,
         priority: Priority,
+        admission: Option<&dyn StoreAdmission>,
         check: impl Fn(&Bytes) -> Result<T, Malformed>,
     ) -> Result<Sourced<T>, Error> {
         let first = Extent::at(layer, range.start);
         let Sourced { value: bytes, waited_on_store } = match range.end <= first.range.end {
-            true => self.read_piece(layer, first, range.clone(), priority).await?,
-            false => Box::pin(self.read_pieces(layer, range.clone(), priority)).await?,
+            true => self.read_piece(layer, first, range.clone(), priority, admission).await?,
+            false => Box::pin(self.read_pieces(layer, range.clone(), priority, admission)).await?,
         };
         match check(&bytes) {
             Ok(value) => return Ok(Sourced { value, waited_on_store }),
@@ -564,6 +584,7 @@ impl LayerCache {
         }
         self.fetcher.record_damage(layer);
 
+        admit(admission)?;
         let value = Box::pin(self.fetcher.fetch_checked(layer, range, priority, check)).await?;
         Ok(Sourced { value, waited_on_store: true })
     }
@@ -574,11 +595,12 @@ impl LayerCache {
         layer: &Arc<Layer>,
         range: Range<u64>,
         priority: Priority,
+        admission: Option<&dyn StoreAdmission>,
     ) -> Result<Sourced<Bytes>, Error> {
         let pieces = Extent::covering(layer, range.clone()).map(|extent| {
             let piece = range.start.max(extent.range.start)..range.end.min(extent.range.end);
             // A slice would keep its whole extent in memory while the other pieces are awaited.
-            self.read_piece(layer, extent, piece, priority)
+            self.read_piece(layer, extent, piece, priority, admission)
                 .map_ok(|piece| (piece.value.to_vec(), piece.waited_on_store))
         });
         let pieces = try_join_all(pieces).await?;
@@ -594,6 +616,7 @@ impl LayerCache {
         extent: Extent,
         range: Range<u64>,
         priority: Priority,
+        admission: Option<&dyn StoreAdmission>,
     ) -> Result<Sourced<Bytes>, Error> {
         let (pattern, mut location) = match priority {
             Priority::Reader if let Some(file) = self.disk_cache.find_readable(extent.key) => {
@@ -617,6 +640,7 @@ impl LayerCache {
                 ExtentLocation::Arriving(_) | ExtentLocation::Store
                     if let Some(pattern) = pattern =>
                 {
+                    admit(admission)?;
                     waited_on_store = true;
                     let fetch = self.fetcher.fetch(layer, &extent, range.clone(), pattern);
                     let Some(fetched) = Box::pin(fetch).await else {
@@ -630,6 +654,7 @@ impl LayerCache {
             if let Some(value) = near {
                 return Ok(Sourced { value, waited_on_store });
             }
+            admit(admission)?;
             // The store's lane for background work is for bulk, and gives only 2,000 small reads a second.
             let is_urgent =
                 range.end - range.start <= ONE_READ_BYTES && self.debt().get().is_late();
@@ -638,6 +663,10 @@ impl LayerCache {
             return Ok(Sourced { value, waited_on_store: true });
         }
     }
+}
+
+fn admit(admission: Option<&dyn StoreAdmission>) -> Result<(), Error> {
+    if admission.is_none_or(StoreAdmission::admit) { Ok(()) } else { Err(Error::NotAdmitted) }
 }
 
 /// Cuts a whole `file` into checked blocks. Its time list comes before those.

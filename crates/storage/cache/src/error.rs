@@ -10,6 +10,9 @@ pub enum Error {
     /// Try again later.
     #[error("{0}")]
     Unavailable(String),
+    /// The bytes are not on this machine, and the reader may not wait for the store.
+    #[error("too many reads wait for the store")]
+    NotAdmitted,
     /// The store lacks the object. Only the remote index can tell whether that is damage.
     #[error("{0} is missing from the store")]
     Missing(ObjectName),
@@ -22,7 +25,7 @@ impl Error {
     /// The object that asking again will not get, unless the failure is a passing one.
     pub fn unreadable(&self) -> Option<&ObjectName> {
         match self {
-            Error::Unavailable(_) => None,
+            Error::Unavailable(_) | Error::NotAdmitted => None,
             Error::Missing(object) | Error::Corrupt(object, _) => Some(object),
         }
     }

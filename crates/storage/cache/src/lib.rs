@@ -23,7 +23,7 @@ mod metrics;
 mod spill;
 mod staging;
 
-pub use cache::{Config, LayerCache, Sourced, TableExcerpt};
+pub use cache::{Config, LayerCache, Sourced, StoreAdmission, TableExcerpt};
 pub use disk::directory::needs_repair;
 pub use disk::eviction_guards::LayerGuard;
 pub use error::Error;

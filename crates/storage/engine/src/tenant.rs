@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
-use tidewell_cache::LayerCache;
+use tidewell_cache::{LayerCache, StoreAdmission};
 use tidewell_index::{Edit, Index, Swept};
 use tidewell_layer::{Layer, Namespace, Stratum};
 use tidewell_pages::{Cursor, prefetch_pages};
@@ -65,9 +65,15 @@ pub struct UnfinishedRead {
     /// The work that has been done in the present time slice.
     records: usize,
     depth: Depth,
+    store_admission: Option<Box<dyn StoreAdmission>>,
 }
 
 impl UnfinishedRead {
+    /// Has it fail as `overloaded` if it needs the store, and `admission` does not allow that.
+    pub fn limit_by(&mut self, admission: Box<dyn StoreAdmission>) {
+        self.store_admission = Some(admission);
+    }
+
     /// What the read of so many `pages` may keep while it waits, beyond what a shallow one does.
     pub fn extra_bytes(&self, pages: usize) -> usize {
         self.depth.memory_bytes(self.missing.len() + pages - self.tried)
@@ -277,19 +283,28 @@ impl Tenant {
         let records = slice.records();
         let view = Arc::clone(&view);
         let depth = Depth::at(&view, lsn);
-        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, depth }))
+        Ok(Some(UnfinishedRead {
+            view,
+            lsn,
+            tried,
+            missing,
+            records,
+            depth,
+            store_admission: None,
+        }))
     }
 
     /// The rest of a read, for the same pages, buffers and flags as it began with.
     pub async fn finish_read(
         &self,
-        UnfinishedRead { view, lsn, mut tried, mut missing, records, depth }: UnfinishedRead,
+        UnfinishedRead { view, lsn, mut tried, mut missing, records, depth, store_admission }: UnfinishedRead,
         pages: &mut [(PageNo, &mut Page, bool)],
         is_packed: &mut [bool],
         wait: Duration,
     ) -> Result<(), Error> {
         let (began, mut slice) = (Instant::now(), TimeSlice::of_request());
         slice.deep_turns = depth.turns(pages.len());
+        slice.store_admission = store_admission;
         let slice = &slice;
         slice.charge(records);
         while tried < pages.len() {

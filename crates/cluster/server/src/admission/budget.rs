@@ -7,6 +7,10 @@
 //! them. So each budget has a *reserve* of a further quarter, which is never cut, and of whose rest a
 //! holder may have only a sixteenth.
 //!
+//! A read begins in the budget for the disk, and moves to that for the store when it turns out to need it.
+//! The two share their memory, and the store may have only three quarters of it. So however long the store
+//! takes, reads of the disk have room, and what their holder has waiting for the store does not count against them.
+//!
 //! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
 //! memory to be reclaimed, a read is admitted only if its holder has nothing waiting. The log is not
 //! refused for that reason, because a refused append must be sent again with all that follow it, and
@@ -15,6 +19,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+use tidewell_cache::StoreAdmission;
 use tidewell_resources::PROCESS_MEMORY;
 
 /// A holder may have this share of what is left of a budget and its reserve.
@@ -26,9 +32,11 @@ const RESERVE_SHARE: u64 = 16;
 pub enum WaitKind {
     /// A read that has not begun, and so has no buffers. It waits for its turn on the processor.
     QueuedRead,
-    /// A read that waits for the disk or the store, a large read from its admission on, or the
+    /// A read that waits for the disk, a large read from its admission on, or the
     /// answer of either while that waits for its socket.
     ActiveRead,
+    /// A read that has had to wait for the store.
+    StoreRead,
     /// An append, a flush or a watch. The entries of a large append are not counted here, since one
     /// can be larger than this whole budget. They keep the lease under which they arrived.
     Log,
@@ -41,8 +49,14 @@ pub enum WaitKind {
 }
 
 impl WaitKind {
-    const ALL: [WaitKind; 5] =
-        [Self::QueuedRead, Self::ActiveRead, Self::Log, Self::EarlyRead, Self::Socket];
+    const ALL: [WaitKind; 6] = [
+        Self::QueuedRead,
+        Self::ActiveRead,
+        Self::StoreRead,
+        Self::Log,
+        Self::EarlyRead,
+        Self::Socket,
+    ];
     /// The labels under which refusals are counted.
     pub const REFUSAL_LABELS: [&str; 3] = ["queued_read", "active_read", "log"];
 
@@ -50,7 +64,7 @@ impl WaitKind {
     pub fn refusal(self) -> (usize, &'static str) {
         match self {
             Self::QueuedRead | Self::EarlyRead => (0, "too many of this tenant's reads are queued"),
-            Self::ActiveRead | Self::Socket => {
+            Self::ActiveRead | Self::StoreRead | Self::Socket => {
                 (1, "too many of this tenant's reads wait for the disk or the store")
             }
             Self::Log => (2, "too many of this tenant's appends, flushes and watches are waiting"),
@@ -61,7 +75,7 @@ impl WaitKind {
     fn limits(self, usual_bytes: u64) -> [u64; 2] {
         let limit_bytes = match self {
             Self::QueuedRead => usual_bytes / 4,
-            Self::Socket => usual_bytes / 4 * 3,
+            Self::StoreRead | Self::Socket => usual_bytes / 4 * 3,
             Self::ActiveRead | Self::Log | Self::EarlyRead => usual_bytes,
         };
         [limit_bytes, limit_bytes + limit_bytes / 4]
@@ -101,6 +115,29 @@ impl Reservation {
     }
 }
 
+/// The memory of a read that has begun.
+pub struct BegunRead {
+    /// As in [`WaitBudgets`].
+    usual_bytes: u64,
+    reservation: Mutex<Reservation>,
+}
+
+impl StoreAdmission for BegunRead {
+    fn admit(&self) -> bool {
+        let (held, kind) = (&mut *self.reservation.lock(), WaitKind::StoreRead);
+        if held.kind == kind {
+            return true;
+        }
+        let [used, holder] = &held.counted_in;
+        let budgets = WaitBudgets { usual_bytes: self.usual_bytes, used: used.clone() };
+        let has_room = budgets.has_room(kind, || holder.bytes(kind));
+        if has_room {
+            *held = budgets.reserve(kind, holder, held.bytes());
+        }
+        has_room
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         for Holdings(counts) in &self.counted_in {
@@ -124,7 +161,8 @@ impl WaitBudgets {
 
     /// What all budgets and reserves of that size hold when they are full.
     pub fn most_bytes(usual_bytes: u64) -> u64 {
-        WaitKind::ALL.iter().map(|kind| kind.limits(usual_bytes)[1]).sum()
+        let kinds = WaitKind::ALL.into_iter().filter(|&kind| kind != WaitKind::StoreRead);
+        kinds.map(|kind| kind.limits(usual_bytes)[1]).sum()
     }
 
     pub fn used(&self) -> &Holdings {
@@ -150,7 +188,13 @@ impl WaitBudgets {
         kind: WaitKind,
         held_bytes: impl FnOnce() -> u64,
     ) -> bool {
-        let [limit_bytes, bound_bytes] = kind.limits(self.usual_bytes);
+        let lent_bytes = match kind {
+            WaitKind::ActiveRead => self.used.bytes(WaitKind::StoreRead),
+            _ => 0,
+        };
+        // Four fifths of what is lent come from the budget, and the rest from its reserve.
+        let [limit_bytes, bound_bytes] =
+            kind.limits(self.usual_bytes.saturating_sub(lent_bytes / 5 * 4));
         let used_bytes = self.used.bytes(kind);
         if used_bytes >= bound_bytes {
             return false;
@@ -161,6 +205,11 @@ impl WaitBudgets {
         let free_bytes = allow(limit_bytes).saturating_sub(used_bytes);
         let allowance_bytes = free_bytes.max((bound_bytes - used_bytes) / RESERVE_SHARE);
         used_bytes <= allowance_bytes || held_bytes() <= allowance_bytes
+    }
+
+    /// Lets a read that has an [active](WaitKind::ActiveRead) `reservation` move to the budget for the store.
+    pub fn begin_read(&self, reservation: Reservation) -> BegunRead {
+        BegunRead { usual_bytes: self.usual_bytes, reservation: Mutex::new(reservation) }
     }
 
     pub fn reserve(&self, kind: WaitKind, holder: &Holdings, bytes: usize) -> Reservation {
@@ -229,8 +278,8 @@ mod tests {
         let budgets = WaitBudgets::new(100_000);
         let admitted =
             |held| WaitKind::ALL.map(|kind| budgets.has_room_while(true, |all| all, kind, || held));
-        assert_eq!(admitted(0), [true; 5]);
-        assert_eq!(admitted(1000), [false, false, true, false, true]);
+        assert_eq!(admitted(0), [true; 6]);
+        assert_eq!(admitted(1000), [false, false, false, true, false, true]);
     }
 
     #[test]

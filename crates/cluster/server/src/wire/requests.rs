@@ -11,6 +11,7 @@
 //!
 //! **A hit never waits for a miss.** A miss leaves the queue as soon as its turn comes. It begins if the
 //! disk can serve it in time, and is refused otherwise. So misses fill neither that queue nor its budget.
+//! One that turns out to need the store must then find room among the reads that wait for the store.
 //!
 //! Waiting reads are futures that the connection polls itself, and not tasks of the runtime. So a
 //! connection does a bounded amount of work in each *turn*, however many of its reads wake up at
@@ -35,7 +36,7 @@ use tidewell_auth::Grant;
 use tidewell_auth::serving::BudgetLease;
 use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
 use tidewell_resources::{Next, ReadQueue};
-use tidewell_types::{Error, PageNo, TenantName};
+use tidewell_types::{Error, ErrorCode, PageNo, TenantName};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -305,7 +306,7 @@ impl Requests {
 
     /// Answers a read at once if it can. One that would have to wait and has no room or no time for
     /// that is refused before it has asked anything of the disk or the store.
-    fn start_read(&mut self, id: u64, read: Read) -> Result<(), Error> {
+    fn start_read(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
         let Some(tenant) = read.tenant_if_ready(&self.server)? else {
             return self.wait_until_ready(id, read);
         };
@@ -322,21 +323,20 @@ impl Requests {
             self.check_room(WaitKind::ActiveRead, name)?;
         }
         let (begun, unfinished) = read.begin(&tenant)?;
-        let Some(unfinished) = unfinished else {
+        let Some(mut unfinished) = unfinished else {
             let was_active = is_checked || read.reserved.is_some();
             self.outbox.push_answer(read.answer(id, &tenant, begun, &[]), was_active);
             return Ok(());
         };
-        let mut bytes = unfinished.extra_bytes(read.pages.len());
-        if read.reserved.is_none() {
+        if read.reserved.take().is_none() {
             // A read of cached pages begins without room, but a long chain can still make it wait.
             self.check_room(WaitKind::ActiveRead, name)?;
-            bytes += active_bytes(&read.pages);
         }
-        let reservation = self.reserve(WaitKind::ActiveRead, &read.target.tenant, bytes);
+        let bytes = active_bytes(&read.pages) + unfinished.extra_bytes(read.pages.len());
+        let reservation = self.reserve(WaitKind::ActiveRead, name, bytes);
+        unfinished.limit_by(Box::new(self.server.admission.waiting.begin_read(reservation)));
         let steps = self.steps.clone();
         self.waiting_reads.push(Box::pin(async move {
-            let _reservation = reservation;
             let answer = steps.limit(pin!(read.finish(id, &tenant, begun, unfinished))).await;
             Resumed::Finished(id, answer)
         }));
@@ -367,6 +367,9 @@ impl Requests {
         match resumed {
             Resumed::Finished(id, answer) => {
                 self.storage_reads -= 1;
+                if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+                    self.server.admission.refused[WaitKind::StoreRead.refusal().0].inc();
+                }
                 let pushed = answer.map(|answer| self.outbox.push_answer(answer, true));
                 self.refuse_on_error(id, pushed);
             }

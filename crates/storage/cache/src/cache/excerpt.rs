@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tidewell_layer::{Block, Layer};
 use tidewell_store::Priority;
 
-use super::{LayerCache, Sourced, check_blocks_at};
+use super::{LayerCache, Sourced, StoreAdmission, check_blocks_at};
 use crate::error::Error;
 use crate::extent::Extent;
 use crate::location::Location;
@@ -79,21 +79,23 @@ impl LayerCache {
         numbers: Range<u32>,
     ) -> Result<Sourced<Vec<Block>>, Error> {
         let excerpt = TableExcerpt::new(table, numbers.clone());
-        self.blocks_keeping(layer, &excerpt, numbers.clone(), numbers.start).await
+        self.blocks_keeping(layer, &excerpt, numbers.clone(), numbers.start, None).await
     }
 
-    /// Like [`LayerCache::blocks`], but keeps only those from `first_kept` on.
+    /// Like [`LayerCache::blocks`], but keeps only those from `first_kept` on, and needs the `admission` for the store.
     pub async fn blocks_keeping(
         &self,
         layer: &Arc<Layer>,
         excerpt: &TableExcerpt,
         numbers: Range<u32>,
         first_kept: u32,
+        admission: Option<&dyn StoreAdmission>,
     ) -> Result<Sourced<Vec<Block>>, Error> {
         let span = |numbers| excerpt.span(numbers);
         let check = |bytes: &Bytes| check_blocks_at(layer, span, numbers.clone(), bytes);
-        let blocks =
-            self.read_checked(layer, span(numbers.clone()), Priority::Reader, check).await?;
+        let blocks = self
+            .read_checked(layer, span(numbers.clone()), Priority::Reader, admission, check)
+            .await?;
         if let Some(table) = excerpt.table.upgrade() {
             for (number, block) in numbers.zip(&blocks.value).filter(|&(at, _)| at >= first_kept) {
                 self.memory.insert_block(&table, number, block);

@@ -35,6 +35,6 @@ impl LayerCache {
         if range.is_empty() {
             return check(&Bytes::new()).map_err(|why| Error::Corrupt(layer.object.clone(), why));
         }
-        Ok(self.read_checked(layer, range, Priority::Background, check).await?.value)
+        Ok(self.read_checked(layer, range, Priority::Background, None, check).await?.value)
     }
 }

@@ -5,13 +5,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidewell_cache::{CachedIndex, Error, LayerCache, Location, Sourced, TableExcerpt};
+use tidewell_cache::{
+    CachedIndex, Error, LayerCache, Location, Sourced, StoreAdmission, TableExcerpt,
+};
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_types::{Lsn, Malformed, PAGE_BYTES, PageNo};
+use tidewell_types::{Lsn, Malformed, PAGE_BYTES, PageNo, TenantName};
 
 use super::layers::{CONCURRENT_TABLES, LayerRead, WINDOW_BLOCKS};
 use crate::shared::context::Context;
 use crate::shared::load_memory::Loan;
+use crate::shared::time_slice::TimeSlice;
 use crate::state::view::Source;
 
 /// What the load of a table takes beside its bytes: its futures, and its place in several lists.
@@ -59,9 +62,10 @@ impl<'a> FileStep<'a> {
     pub async fn load(
         cache: &Arc<LayerCache>,
         layer: &'a Arc<Layer>,
-        page: PageNo,
-        lsn: Lsn,
+        (page, lsn): (PageNo, Lsn),
+        admission: Option<&dyn StoreAdmission>,
     ) -> Result<Sourced<Option<Self>>, Error> {
+        cache.admit_for_table(layer, admission)?;
         let Sourced { value: table, waited_on_store } = cache.table(layer).await?;
         Ok(Sourced { value: FileStep::new(layer, &table, page, lsn), waited_on_store })
     }
@@ -70,13 +74,17 @@ impl<'a> FileStep<'a> {
     pub async fn load_window(
         &mut self,
         context: &Context,
+        slice: &TimeSlice,
         unapplied: Range<u32>,
     ) -> Result<bool, Error> {
         let window = first_blocks(unapplied, WINDOW_BLOCKS);
+        let admission = slice.store_admission.as_deref();
+        context.cache.admit_for_table(self.layer, admission)?;
         let Sourced { value: table, waited_on_store } = context.cache.table(self.layer).await?;
         let excerpt = TableExcerpt::new(&table, window.clone());
         drop(table);
-        let loaded = context.cache.blocks_keeping(self.layer, &excerpt, window, u32::MAX).await?;
+        let loaded =
+            context.cache.blocks_keeping(self.layer, &excerpt, window, u32::MAX, admission).await?;
         self.blocks.extend(loaded.value);
         Ok(waited_on_store || loaded.waited_on_store)
     }
@@ -107,19 +115,36 @@ impl<'a> FileStep<'a> {
 impl<'a> LayerRead<'a> {
     /// Borrows for loading the tables of `sources`. If that would mean waiting, it borrows only for the
     /// first ones that are local, since the base may be among them and the store may be silent.
-    pub(super) async fn borrow_for_tables(&self, sources: &[Source<'a>]) -> TablesLoan {
+    pub(super) async fn borrow_for_tables(
+        &self,
+        sources: &[Source<'a>],
+    ) -> Result<TablesLoan, Error> {
         let Context { cache, load_memory, .. } = self.context;
         let borrower = (&sources[0].layer.object.namespace.tenant, self.slice.borrower);
         let (at_once, bytes) = self.plan_tables(sources);
         if let Ok(_loan) = load_memory.try_borrow(borrower, bytes) {
-            return TablesLoan { sources: sources.len(), at_once, _loan };
+            return Ok(TablesLoan { sources: sources.len(), at_once, _loan });
         }
         let local = sources.iter().take_while(|it| cache.locate_table(it.layer) <= Location::Disk);
         let local = local.count();
         let sources = if local > 0 { &sources[..local] } else { sources };
         let (at_once, bytes) = self.plan_tables(sources);
-        let _loan = load_memory.borrow(borrower, bytes, || local > 0).await;
-        TablesLoan { sources: sources.len(), at_once, _loan }
+        let _loan = self.wait_for_loan(borrower.0, bytes, local > 0).await?;
+        Ok(TablesLoan { sources: sources.len(), at_once, _loan })
+    }
+
+    /// A read whose bytes are not local waits for the store from here on, since it waits for those that do.
+    async fn wait_for_loan(
+        &self,
+        tenant: &TenantName,
+        bytes: u64,
+        is_local: bool,
+    ) -> Result<Option<Loan>, Error> {
+        let TimeSlice { borrower, store_admission, .. } = self.slice;
+        if !is_local && store_admission.as_ref().is_some_and(|it| !it.admit()) {
+            return Err(Error::NotAdmitted);
+        }
+        Ok(self.context.load_memory.borrow((tenant, *borrower), bytes, || is_local).await)
     }
 
     /// How many of these tables to load at once, and the bytes that this takes.
@@ -134,11 +159,10 @@ impl<'a> LayerRead<'a> {
     }
 
     /// Borrows for the blocks that it loads at first, and for a window of any others.
-    pub(super) async fn borrow_for_blocks(&self) -> Option<Loan> {
+    pub(super) async fn borrow_for_blocks(&self) -> Result<Option<Loan>, Error> {
         let Context { cache, load_memory, .. } = self.context;
-        let files = self.steps.iter();
         let (mut bytes, mut window_bytes, mut room) = (0, 0, self.most_blocks());
-        for FileStep { layer, excerpt, chain, .. } in files.clone() {
+        for FileStep { layer, excerpt, chain, .. } in &self.steps {
             let wanted = first_blocks(excerpt.numbers(), room);
             room -= wanted.len();
             if wanted != chain.blocks {
@@ -148,10 +172,12 @@ impl<'a> LayerRead<'a> {
             let span = excerpt.span(wanted);
             bytes += span.end - span.start + BLOCKS_LOAD_BYTES;
         }
-        let borrower = (&files.clone().next()?.layer.object.namespace.tenant, self.slice.borrower);
-        let is_local = move || {
-            files.into_iter().all(|it| cache.locate_blocks(it.layer, &it.excerpt) <= Location::Disk)
-        };
-        load_memory.borrow(borrower, bytes + window_bytes, is_local).await
+        let Some(first) = self.steps.first() else { return Ok(None) };
+        let (tenant, bytes) = (&first.layer.object.namespace.tenant, bytes + window_bytes);
+        if let Ok(loan) = load_memory.try_borrow((tenant, self.slice.borrower), bytes) {
+            return Ok(loan);
+        }
+        let is_local = |it: &FileStep| cache.locate_blocks(it.layer, &it.excerpt) <= Location::Disk;
+        Box::pin(self.wait_for_loan(tenant, bytes, self.steps.iter().all(is_local))).await
     }
 }

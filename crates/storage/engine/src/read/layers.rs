@@ -173,7 +173,7 @@ impl<'a> LayerRead<'a> {
         self.guards.extend(sources[consulted..].iter().map(|source| cache.guard(source.layer)));
         let mut rest = &sources[consulted..];
         while !self.found_base && !rest.is_empty() {
-            let loan = self.borrow_for_tables(rest).await;
+            let loan = self.borrow_for_tables(rest).await?;
             self.load_and_consult(&rest[..loan.sources], loan.at_once).await?;
             rest = &rest[loan.sources..];
         }
@@ -187,7 +187,9 @@ impl<'a> LayerRead<'a> {
         at_once: usize,
     ) -> Result<(), Error> {
         let LayerRead { context: Context { cache, .. }, slice, page, lsn, .. } = *self;
-        let load = |Source { layer, end }| FileStep::load(cache, layer, page, lsn.min(end));
+        let admission = slice.store_admission.as_deref();
+        let load =
+            |Source { layer, end }| FileStep::load(cache, layer, (page, lsn.min(end)), admission);
         let loads: Vec<_> = sources.iter().copied().map(load).collect();
         let mut loads = stream::iter(loads).buffered(at_once);
         while !self.found_base {
@@ -209,7 +211,7 @@ impl<'a> LayerRead<'a> {
         let (cache, slice, will_be_cached) = (&self.context.cache, self.slice, self.will_be_cached);
         let blocks: usize = self.steps.iter().map(|step| step.chain.blocks.len()).sum();
         self.turns[1] = slice.reserve_loads(self.steps.len(), blocks.min(WINDOW_BLOCKS)).await;
-        self.loan = self.borrow_for_blocks().await;
+        self.loan = self.borrow_for_blocks().await?;
         slice.yield_if_spent().await;
         let (mut loads, mut room) = (Vec::with_capacity(1), self.most_blocks());
         for FileStep { layer, excerpt, chain, blocks, .. } in &mut self.steps {
@@ -223,7 +225,8 @@ impl<'a> LayerRead<'a> {
                 let first_kept =
                     chain.blocks.start + u32::from(will_be_cached && chain.base.is_some());
                 loads.push(async move {
-                    let load = cache.blocks_keeping(layer, excerpt, missing, first_kept);
+                    let admission = slice.store_admission.as_deref();
+                    let load = cache.blocks_keeping(layer, excerpt, missing, first_kept, admission);
                     let loaded = slice.run_in_turns(load).await?;
                     slice.charge_loads(loaded.value.len());
                     blocks.extend(loaded.value);
@@ -258,7 +261,7 @@ impl<'a> LayerRead<'a> {
             };
             while !unapplied.is_empty() {
                 if step.blocks.is_empty() {
-                    let load = step.load_window(context, unapplied.clone());
+                    let load = step.load_window(context, slice, unapplied.clone());
                     self.waited_on_store |= Box::pin(slice.run_in_turns(load)).await?;
                     slice.charge_loads(step.blocks.len());
                 }

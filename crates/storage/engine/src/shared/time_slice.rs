@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::ready;
 
+use tidewell_cache::StoreAdmission;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::shared::load_memory::Borrower;
@@ -41,6 +42,8 @@ pub struct TimeSlice {
     pub borrower: Borrower,
     /// For a request of many pages that lie under many layers.
     pub deep_turns: Option<Box<Semaphore>>,
+    /// For a request that may be refused a wait for the store.
+    pub store_admission: Option<Box<dyn StoreAdmission>>,
 }
 
 impl Default for TimeSlice {
@@ -52,6 +55,7 @@ impl Default for TimeSlice {
             blocks,
             borrower,
             deep_turns: None,
+            store_admission: None,
         }
     }
 }

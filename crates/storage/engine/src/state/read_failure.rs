@@ -16,6 +16,9 @@ use crate::state::attachment::Attachment;
 impl Attachment {
     /// Turns a failure to read a layer into what a client should hear.
     pub async fn explain(&self, error: cache::Error) -> Error {
+        if let cache::Error::NotAdmitted = error {
+            return Error::overloaded(error);
+        }
         let refusal = match self.is_damage(&error).await {
             Ok(true) => Error::corrupt(self.with_key(&error)),
             Ok(false) => Error::unavailable(error),

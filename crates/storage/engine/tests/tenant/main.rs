@@ -53,6 +53,7 @@ mod settings;
 mod slow_reads;
 mod sparing;
 mod standby;
+mod store_admission;
 mod stratum_end;
 mod stress;
 mod suspension;

@@ -159,6 +159,26 @@ async fn a_local_read_is_answered_although_its_callers_other_reads_wait_for_the_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_miss_may_begin_however_many_reads_wait_for_the_store() {
+    for callers in [1, 40] {
+        let (mut scene, mut others) = (Scene::in_an_outage().await, Vec::new());
+        scene.bucket.set_down(false);
+        let _silent = scene.bucket.hold(|request: &Logged| request.range.is_some());
+        for _ in 0..callers {
+            others.push(scene.connect_again().await);
+            let refused = scene.refused();
+            while scene.refused() == refused {
+                scene.offer(SAVED);
+                scene.are_answered_within(Duration::ZERO).await;
+            }
+        }
+        assert!((BUDGET_BYTES / 3..BUDGET_BYTES).contains(&scene.queued_bytes()));
+        // The server cannot tell these from reads of the disk until they have begun.
+        assert!((0..4).all(|_| scene.offer(SAVED)), "{callers} callers shut out the disk");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn misses_that_the_disk_has_not_served_take_no_room_from_hits() {
     let mut scene = Scene::with_budgets_of(Some(2 * BUDGET_BYTES)).await;
     scene.ingest().await;
