@@ -3,7 +3,8 @@
 //! A read takes a token before it is sent again, and gives the token back if that retry succeeds.
 //! Every read that succeeds adds a tenth of a token, and time adds a few. So retries that fail are
 //! at most a tenth of the successes plus that floor, while a backlog that the server can answer
-//! drains as fast as it does answer. A read that finds no token waits for one: the budget fails
+//! drains as fast as it does answer. The floor sinks while no retry succeeds, since a server may have
+//! thousands of clients. A read that finds no token waits for one: the budget fails
 //! nothing. `journal/retry-budget.md` has the reasons.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,6 +20,10 @@ use crate::adaptive_lifo::{AdaptiveLifo, Origin, QueueKey};
 const SUCCESSES_PER_TOKEN: u64 = 10;
 /// Time adds a token this often, so that a server which answers nothing is still tried.
 const FLOOR_INTERVAL: Duration = Duration::from_millis(10);
+/// Once a full bucket has been spent in vain, the interval doubles after every so many more retries.
+const RETRIES_PER_DOUBLING: u64 = 25;
+/// The longest interval is still shorter than the pause between one read's attempts.
+const MOST_DOUBLINGS: u64 = 3;
 /// The bucket holds as many tokens as time adds in one second.
 const CAPACITY_TOKENS: u64 = 100;
 
@@ -28,6 +33,8 @@ struct TokenBucket {
     credit: u64,
     /// The time up to which the floor has been added.
     refilled_at: Instant,
+    /// The tokens that have been taken since a retry last succeeded, or the bucket was last full.
+    vain_retries: u64,
 }
 
 impl TokenBucket {
@@ -37,16 +44,35 @@ impl TokenBucket {
         self.credit = Self::CAPACITY.min(self.credit + credit);
     }
 
+    fn floor_interval(&self) -> Duration {
+        let doublings = self.vain_retries.saturating_sub(CAPACITY_TOKENS) / RETRIES_PER_DOUBLING;
+        FLOOR_INTERVAL * (1 << doublings.min(MOST_DOUBLINGS))
+    }
+
     fn take(&mut self, now: Instant) -> bool {
-        let elapsed = now.saturating_duration_since(self.refilled_at);
-        let tokens = (elapsed.as_micros() / FLOOR_INTERVAL.as_micros()) as u32;
-        self.refilled_at += FLOOR_INTERVAL * tokens;
+        let (elapsed, interval) =
+            (now.saturating_duration_since(self.refilled_at), self.floor_interval());
+        let tokens = (elapsed.as_micros() / interval.as_micros()) as u32;
+        self.refilled_at += interval * tokens;
         self.add(u64::from(tokens) * SUCCESSES_PER_TOKEN);
-        self.credit.checked_sub(SUCCESSES_PER_TOKEN).map(|left| self.credit = left).is_some()
+        if self.credit == Self::CAPACITY {
+            self.vain_retries = 0;
+        }
+        let Some(left) = self.credit.checked_sub(SUCCESSES_PER_TOKEN) else { return false };
+        (self.credit, self.vain_retries) = (left, self.vain_retries + 1);
+        true
+    }
+
+    fn record_success(&mut self, had_token: bool) {
+        self.add(1);
+        if had_token {
+            self.add(SUCCESSES_PER_TOKEN);
+            self.vain_retries = 0;
+        }
     }
 
     fn next_refill(&self) -> Instant {
-        self.refilled_at + FLOOR_INTERVAL
+        self.refilled_at + self.floor_interval()
     }
 }
 
@@ -78,7 +104,11 @@ impl Drop for Queued<'_> {
 
 impl RetryBudget {
     pub fn new() -> Self {
-        let bucket = TokenBucket { credit: TokenBucket::CAPACITY, refilled_at: Instant::now() };
+        let bucket = TokenBucket {
+            credit: TokenBucket::CAPACITY,
+            refilled_at: Instant::now(),
+            vain_retries: 0,
+        };
         let state = Mutex::new(State { bucket, waiting: AdaptiveLifo::default(), serial: 0 });
         RetryBudget { state, is_full: AtomicBool::new(true), timekeeper: Default::default() }
     }
@@ -86,8 +116,7 @@ impl RetryBudget {
     /// Records a read that was answered with pages, and takes back its token if it `had_token`.
     pub fn record_success(&self, had_token: bool) {
         if !self.is_full.load(Relaxed) {
-            let refund = if had_token { SUCCESSES_PER_TOKEN } else { 0 };
-            self.change(|state| state.bucket.add(1 + refund));
+            self.change(|state| state.bucket.record_success(had_token));
         }
     }
 
@@ -167,6 +196,20 @@ mod tests {
         drop(timekeeper);
         others.await;
         assert_eq!(start.elapsed(), 20 * FLOOR_INTERVAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_floor_sinks_while_no_retry_succeeds_and_returns_with_the_first_that_does() {
+        let budget = RetryBudget::new();
+        let time_of = async |retries| {
+            let start = Instant::now();
+            futures::future::join_all((0..retries).map(|_| take(&budget, 0))).await;
+            start.elapsed()
+        };
+        time_of(200).await;
+        assert_eq!(time_of(10).await, 80 * FLOOR_INTERVAL);
+        budget.record_success(true);
+        assert_eq!(time_of(11).await, 10 * FLOOR_INTERVAL);
     }
 
     #[tokio::test(start_paused = true)]

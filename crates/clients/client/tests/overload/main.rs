@@ -118,7 +118,7 @@ async fn a_server_that_refuses_everything_gets_only_the_floor_and_no_read_fails_
     let reads = load(&tenants, IS_REFUSED, 5, SECOND).await;
     let retries = cluster.state.lock().arrived - reads.len();
     println!("{} reads, {retries} retries", reads.len());
-    assert!((1000..=1200).contains(&retries), "100 at once, and then 100 a second for 11 s");
+    assert!((265..=315).contains(&retries), "100 at once, 75 in 1.75 s, and then 12 a second");
     assert!(reads.iter().all(|it| it.refusal == Some(ErrorCode::Overloaded)));
     assert!(reads.iter().all(|it| it.took >= 9900 * MS));
 }
