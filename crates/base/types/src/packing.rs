@@ -13,10 +13,6 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use lz4_flex::block::{
-    CompressTable, compress_into_with_table, decompress_into, get_maximum_output_size,
-};
-
 use crate::{Malformed, Page, Redo};
 
 /// The lengths of records that are worth packing. A shorter one gains too little, and the packed form
@@ -33,11 +29,9 @@ const MALFORMED: Malformed = Malformed("a packed record contradicts itself");
 
 thread_local! {
     static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> = RefCell::new((
-        vec![0; get_maximum_output_size(u16::MAX.into())],
+        vec![0; lz4_flex::block::get_maximum_output_size(u16::MAX.into())],
         Vec::new(),
     ));
-    /// The table of 32-bit positions gives the same bytes as the default one, 5% sooner.
-    static MATCHES: RefCell<Box<CompressTable>> = RefCell::new(Box::new(CompressTable::large()));
 }
 
 /// A record as it is stored.
@@ -115,9 +109,7 @@ fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
         let rest = Some(&out[start..]).filter(|rest| tries_lz4 && !looks_like_noise(rest));
-        let compress =
-            |rest| MATCHES.with_borrow_mut(|it| compress_into_with_table(rest, compressed, it));
-        let codec = match rest.map(compress) {
+        let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
             Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
                 out.truncate(start);
                 out.extend_from_slice(&compressed[..bytes]);
@@ -153,7 +145,7 @@ fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
     match codec {
         PLAIN => spread(rest),
         LZ4 => SCRATCH.with_borrow_mut(|(scratch, _)| {
-            let bytes = decompress_into(rest, scratch).ok()?;
+            let bytes = lz4_flex::decompress_into(rest, scratch).ok()?;
             spread(&scratch[..bytes])
         }),
         _ => None,

@@ -64,7 +64,7 @@ impl Compressor {
         }
         let room = lz4_flex::block::get_maximum_output_size(plain.len());
         self.scratch.resize(room.max(self.scratch.len()), 0);
-        let length = lz4_flex::block::compress_into(plain, &mut self.scratch).ok()?;
+        let length = lz4_flex::compress_into(plain, &mut self.scratch).ok()?;
         // A smaller gain is not worth decompressing at every read.
         if length < plain.len() - plain.len() / if self.is_hurried { 4 } else { 16 } {
             self.backoff = 0;
@@ -132,7 +132,7 @@ pub fn open<'a>(frame: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<&'a [u8], M
             if scratch.len() < length {
                 scratch.resize(length, 0);
             }
-            match lz4_flex::block::decompress_into(payload, &mut scratch[..length]) {
+            match lz4_flex::decompress_into(payload, &mut scratch[..length]) {
                 Ok(written) if written == length => Ok(&scratch[..length]),
                 _ => Err(Malformed("a frame does not decompress")),
             }

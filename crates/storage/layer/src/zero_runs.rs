@@ -55,7 +55,7 @@ mod tests {
     fn compressed(plain: &[u8]) -> Vec<u8> {
         let mut block = Vec::new();
         compress(plain, &mut block);
-        assert!(lz4_flex::block::decompress(&block, plain.len()).unwrap() == plain);
+        assert!(lz4_flex::decompress(&block, plain.len()).unwrap() == plain);
         block
     }
 

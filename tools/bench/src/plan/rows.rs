@@ -143,13 +143,13 @@ mod tests {
         for seed in 1..=5 {
             let pages = pages(seed);
             let pages = || pages.chunks(PAGE_BYTES);
-            let mean = pages().map(|page| lz4_flex::block::compress(page).len()).sum::<usize>() / PAGES;
+            let mean = pages().map(|page| lz4_flex::compress(page).len()).sum::<usize>() / PAGES;
             assert!((4400..=5200).contains(&mean), "seed {seed}: LZ4 leaves {mean} bytes");
             for shortest in [4, 8, 24, 64] {
                 let (mut removed, mut shrunk) = (0, 0);
                 for rest in pages().map(|page| without_zero_runs(page, shortest)) {
                     removed += PAGE_BYTES - rest.len();
-                    shrunk += usize::from(10 * lz4_flex::block::compress(&rest).len() <= 9 * rest.len());
+                    shrunk += usize::from(10 * lz4_flex::compress(&rest).len() <= 9 * rest.len());
                 }
                 assert!(5 * shrunk >= 4 * PAGES, "runs of {shortest}: {shrunk} pages shrink");
                 assert!(5 * removed < PAGES * PAGE_BYTES, "runs of {shortest}: {removed} zeros");
