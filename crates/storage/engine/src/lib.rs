@@ -38,3 +38,4 @@ pub use state::reader::Progress;
 pub use state::traffic::Traffic;
 pub use tenant::{Tenant, UnfinishedRead};
 pub use times::FoundByTime;
+pub use write::prefetch::APPENDS_AT_ONCE;

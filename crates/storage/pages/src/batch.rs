@@ -13,9 +13,10 @@ use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
-use crate::leaf::LeafNo;
+use crate::leaf::{Leaf, LeafNo};
 use crate::page_set::ChangedPage;
 use crate::pool::{Leaves, PagePool, position_in};
+use crate::prefetch::note_tail;
 use crate::span::{Base, HEADER_BYTES, Span};
 use crate::sync::MutexGuard;
 use crate::table::PageTable;
@@ -88,11 +89,11 @@ struct Group<'a> {
 }
 
 impl Group<'_> {
-    /// The entry of the change at this place in the group.
+    /// The leaf of the change at this place in the group.
     #[inline]
-    fn entry(&mut self, at: usize, page: PageNo) -> &mut Entry {
+    fn leaf(&mut self, at: usize) -> &mut Leaf {
         let (bucket, leaf) = self.leaves[at];
-        self.locked[bucket][leaf].get(page).expect("it was added when the group was locked")
+        &mut self.locked[bucket][leaf]
     }
 }
 
@@ -114,17 +115,21 @@ impl PageTable {
             inserted.memory_bytes += self.lock_group(rest, &mut group) as u64;
             let changes;
             (changes, rest) = rest.split_at(group.leaves.len());
+            let mut ranks = [0; GROUP_RECORDS];
             for (at, change) in changes.iter().enumerate() {
-                hints.add(group.entry(at, change.page));
+                let leaf = group.leaf(at);
+                ranks[at] = leaf.rank(change.page);
+                hints.add(leaf.at(ranks[at]));
             }
             self.note_buckets(rest, hints);
             hints.issue_for_writing();
             for (at, change) in changes.iter().enumerate() {
-                note_tail(group.entry(at, change.page), change, hints);
+                let record_bytes = (!change.is_base).then_some(change.record_bytes.into());
+                note_tail(group.leaf(at).at(ranks[at]), record_bytes, hints);
             }
             hints.issue_for_writing();
             for (at, &Change { page, lsn, start, record_bytes, is_base }) in (0..).zip(changes) {
-                let entry = group.entry(at, page);
+                let entry = group.leaf(at).at(ranks[at]);
                 if entry.changed_at <= since {
                     changed.extend([ChangedPage { page, earlier_end: entry.newest.tail_end() }]);
                 }
@@ -183,14 +188,5 @@ impl PageTable {
             group.leaves.push((*place as usize, leaf));
         }
         memory_bytes
-    }
-}
-
-#[inline]
-fn note_tail(entry: &Entry, change: &Change, hints: &mut PrefetchBatch) {
-    match &entry.newest.tail {
-        _ if change.is_base => entry.older_spans().map_or((), |older| hints.add(older)),
-        Some(tail) => tail.note_append(HEADER_BYTES + usize::from(change.record_bytes), hints),
-        None => {}
     }
 }
