@@ -307,13 +307,9 @@ impl Request {
         })
     }
 
-    /// Likewise the tenant and the entries of each append that `received` begins with.
-    pub fn peek_appends(received: &[u8]) -> impl Iterator<Item = (&str, &[u8])> {
-        Self::peek_frames(received, kind::APPEND).map_while(|(tenant, mut fields)| {
-            fields.take(size_of::<(Incarnation, Generation)>() + size_of::<u32>()).ok()?;
-            fields.take(size_of::<Mark>() + size_of::<Digest>()).ok()?;
-            Some((tenant, fields.rest()))
-        })
+    /// Likewise the tenant of each append that `received` begins with.
+    pub fn peek_appends(received: &[u8]) -> impl Iterator<Item = &str> {
+        Self::peek_frames(received, kind::APPEND).map(|(tenant, _)| tenant)
     }
 
     /// The tenant and the other fields of each frame, for as long as those are whole and of this `kind`.

@@ -268,11 +268,6 @@ impl<'a> LogScanner<'a> {
         }
     }
 
-    /// Starts at the first of the `encoded` entries, whatever they follow. It hashes nothing.
-    pub fn without_digest(encoded: &'a [u8]) -> Self {
-        LogScanner { extends_digest: false, ..LogScanner::new(Mark::default(), encoded) }
-    }
-
     /// The place before its next record.
     pub fn bookmark(&self) -> Bookmark {
         let LogScanner { mark, entry: (entry_lsn, _), changes_left, unix_ms, .. } = *self;

@@ -38,4 +38,3 @@ pub use state::reader::Progress;
 pub use state::traffic::Traffic;
 pub use tenant::{Tenant, UnfinishedRead};
 pub use times::FoundByTime;
-pub use write::prefetch::APPENDS_AT_ONCE;

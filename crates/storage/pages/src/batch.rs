@@ -13,10 +13,9 @@ use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
-use crate::leaf::{Leaf, LeafNo};
+use crate::leaf::LeafNo;
 use crate::page_set::ChangedPage;
 use crate::pool::{Leaves, PagePool, position_in};
-use crate::prefetch::note_tail;
 use crate::span::{Base, HEADER_BYTES, Span};
 use crate::sync::MutexGuard;
 use crate::table::PageTable;
@@ -89,11 +88,11 @@ struct Group<'a> {
 }
 
 impl Group<'_> {
-    /// The leaf of the change at this place in the group.
+    /// The entry of the change at this place in the group.
     #[inline]
-    fn leaf(&mut self, at: usize) -> &mut Leaf {
+    fn entry(&mut self, at: usize, page: PageNo) -> &mut Entry {
         let (bucket, leaf) = self.leaves[at];
-        &mut self.locked[bucket][leaf]
+        self.locked[bucket][leaf].get(page).expect("it was added when the group was locked")
     }
 }
 
@@ -115,21 +114,17 @@ impl PageTable {
             inserted.memory_bytes += self.lock_group(rest, &mut group) as u64;
             let changes;
             (changes, rest) = rest.split_at(group.leaves.len());
-            let mut ranks = [0; GROUP_RECORDS];
             for (at, change) in changes.iter().enumerate() {
-                let leaf = group.leaf(at);
-                ranks[at] = leaf.rank(change.page);
-                hints.add(leaf.at(ranks[at]));
+                hints.add(group.entry(at, change.page));
             }
             self.note_buckets(rest, hints);
             hints.issue_for_writing();
             for (at, change) in changes.iter().enumerate() {
-                let record_bytes = (!change.is_base).then_some(change.record_bytes.into());
-                note_tail(group.leaf(at).at(ranks[at]), record_bytes, hints);
+                note_tail(group.entry(at, change.page), change, hints);
             }
             hints.issue_for_writing();
             for (at, &Change { page, lsn, start, record_bytes, is_base }) in (0..).zip(changes) {
-                let entry = group.leaf(at).at(ranks[at]);
+                let entry = group.entry(at, page);
                 if entry.changed_at <= since {
                     changed.extend([ChangedPage { page, earlier_end: entry.newest.tail_end() }]);
                 }
@@ -188,5 +183,14 @@ impl PageTable {
             group.leaves.push((*place as usize, leaf));
         }
         memory_bytes
+    }
+}
+
+#[inline]
+fn note_tail(entry: &Entry, change: &Change, hints: &mut PrefetchBatch) {
+    match &entry.newest.tail {
+        _ if change.is_base => entry.older_spans().map_or((), |older| hints.add(older)),
+        Some(tail) => tail.note_append(HEADER_BYTES + usize::from(change.record_bytes), hints),
+        None => {}
     }
 }

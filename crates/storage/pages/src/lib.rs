@@ -43,7 +43,7 @@ pub use footprint::Footprint;
 pub use leaf::LeafNo;
 pub use page_set::{ChangedLeaf, ChangedPage, PageSet};
 pub use pool::PagePool;
-pub use prefetch::{prefetch_pages, prefetch_tails};
+pub use prefetch::prefetch_pages;
 pub use span::{Base, Damaged, MOST_TAIL_BYTES};
 pub use spill::{PLACE_WANTED, Place, Spill};
 pub use table::{BaseKind, PageTable};

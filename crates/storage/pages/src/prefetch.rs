@@ -9,7 +9,6 @@ use tidewell_types::{Lsn, PageNo};
 use crate::entry::Entry;
 use crate::leaf::LeafNo;
 use crate::pool::entry_in;
-use crate::span::HEADER_BYTES;
 use crate::table::PageTable;
 
 /// Hints at the bases and tails that reads of these pages at these LSNs will copy.
@@ -24,21 +23,6 @@ pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a PageTable, PageNo, Ls
             entry.newest.tail.as_deref().inspect(|&tail| batch.add(tail));
         }
     });
-}
-
-/// Hints at what [inserting](PageTable::insert) records of these lengths will touch.
-pub fn prefetch_tails<'a>(records: impl Iterator<Item = (&'a PageTable, PageNo, usize)> + Clone) {
-    prefetch(records, |entry, bytes, batch| note_tail(entry, Some(bytes), batch));
-}
-
-/// Notes what a record of so many bytes will touch beyond its entry, or else what a base will.
-#[inline]
-pub fn note_tail(entry: &Entry, record_bytes: Option<usize>, hints: &mut PrefetchBatch) {
-    match (record_bytes, &entry.newest.tail) {
-        (None, _) => entry.older_spans().map_or((), |older| hints.add(older)),
-        (Some(bytes), Some(tail)) => tail.note_append(HEADER_BYTES + bytes, hints),
-        (Some(_), None) => {}
-    }
 }
 
 /// Hints at the buckets of `pages`, then at their entries, and then at what `hint` finds in those.

@@ -1,7 +1,7 @@
 //! Tells the engine which reads or appends a connection will run next, so that their cache misses overlap.
 
 use smallvec::SmallVec;
-use tidewell_engine::{APPENDS_AT_ONCE, ExpectedRead, Host, PAGES_AT_ONCE, READS_AT_ONCE};
+use tidewell_engine::{ExpectedRead, Host, PAGES_AT_ONCE, READS_AT_ONCE};
 use tidewell_types::{Lsn, PageNo};
 
 /// Counts down the requests that have been prefetched and have yet to run.
@@ -10,16 +10,12 @@ pub struct Prefetched(usize);
 
 impl Prefetched {
     /// Precedes each append, as [`Prefetched::before_read`] does each read.
-    pub fn before_append<'a>(
-        &mut self,
-        host: &Host,
-        coming: impl Iterator<Item = (&'a str, &'a [u8])>,
-    ) {
+    pub fn before_append<'a>(&mut self, host: &Host, tenants: impl Iterator<Item = &'a str>) {
         if self.0 == 0 {
-            let appends = SmallVec::<[_; APPENDS_AT_ONCE]>::from_iter(coming.take(APPENDS_AT_ONCE));
-            self.0 = appends.len();
-            if !appends.is_empty() {
-                host.prefetch_appends(&appends);
+            let tenants = SmallVec::<[_; READS_AT_ONCE]>::from_iter(tenants.take(READS_AT_ONCE));
+            self.0 = tenants.len();
+            if !tenants.is_empty() {
+                host.prefetch_appends(&tenants);
             }
         }
         self.0 = self.0.saturating_sub(1);

@@ -20,7 +20,7 @@ use super::Host;
 use super::slot::Slot;
 use crate::read::prefetch::{ExpectedRead, READS_AT_ONCE, prefetch_reads};
 use crate::tenant::Tenant;
-use crate::write::prefetch::{APPENDS_AT_ONCE, prefetch_appends};
+use crate::write::prefetch::prefetch_appends;
 
 /// With a fixed hash, the order of tenants is the same in every run of a simulation.
 pub(super) type Slots = HashMap<TenantName, Arc<Slot>, FixedState>;
@@ -66,16 +66,15 @@ impl Host {
         prefetch_reads(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(reads));
     }
 
-    /// Hints that appends are about to begin, each with its tenant's name and its unchecked entries.
-    pub fn prefetch_appends(&self, appends: &[(&str, &[u8])]) {
+    /// Hints that appends to the tenants of these names are about to begin.
+    pub fn prefetch_appends(&self, names: &[&str]) {
         let slots = self.slots();
-        let found: SmallVec<[_; APPENDS_AT_ONCE]> = (appends.iter())
-            .filter_map(|&(name, entries)| Some((slots.get(name)?, entries)))
-            .inspect(|(slot, _)| prefetch_memory(&slot.tenant))
+        let found: SmallVec<[_; READS_AT_ONCE]> = (names.iter())
+            .filter_map(|&name| slots.get(name))
+            .inspect(|slot| prefetch_memory(&slot.tenant))
             .collect();
-        let appends =
-            found.into_iter().filter_map(|(slot, entries)| Some((slot.tenant()?, entries)));
-        prefetch_appends(&SmallVec::<[_; APPENDS_AT_ONCE]>::from_iter(appends));
+        let tenants = found.into_iter().filter_map(|slot| slot.tenant());
+        prefetch_appends(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(tenants));
     }
 
     /// Every tenant that is attached, in no order.

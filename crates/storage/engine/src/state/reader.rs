@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tidewell_index::Index;
 use tidewell_layer::Stratum;
 use tidewell_pages::PageTable;
-use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, Mark};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -53,8 +52,6 @@ pub struct Reader {
     pub storage_reads: TaskTracker,
     /// Its receivers are not woken by appends.
     progress: watch::Sender<Progress>,
-    /// Where the channel keeps its value.
-    progress_address: usize,
     lsn_waiters: LsnWaiters,
 }
 
@@ -66,8 +63,6 @@ impl Reader {
         let (pages, view) =
             (PageTable::new(&context.page_pool, durable.lsn), View::of_saved(index));
         pages.note_commit(view.newest_image, durable.lsn);
-        let progress = watch::Sender::new(progress);
-        let progress_address = std::ptr::from_ref::<Progress>(&progress.borrow()).addr();
         Reader {
             pages,
             context,
@@ -78,8 +73,7 @@ impl Reader {
             tail_load: TailLoad::default(),
             write_around: Arc::default(),
             storage_reads: TaskTracker::new(),
-            progress,
-            progress_address,
+            progress: watch::Sender::new(progress),
             lsn_waiters: LsnWaiters::new(durable.lsn),
         }
     }
@@ -88,10 +82,9 @@ impl Reader {
         *self.progress.borrow()
     }
 
-    /// Notes the memory of [`Reader::progress`], without the lock that would wait for it.
-    pub fn note_progress(&self, batch: &mut PrefetchBatch) {
-        // The channel's lock lies just before its value.
-        batch.add_at(self.progress_address - 16, 16 + size_of::<Progress>());
+    /// Brings the memory of [`Reader::progress`] near, without the lock that would wait for it.
+    pub fn touch_progress(&self) {
+        std::hint::black_box(self.progress.receiver_count());
     }
 
     /// Changes with each commit.

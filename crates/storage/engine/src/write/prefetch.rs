@@ -7,29 +7,20 @@
 use std::hint::black_box;
 
 use smallvec::SmallVec;
-use tidewell_pages::prefetch_tails;
 use tidewell_resources::PrefetchBatch;
-use tidewell_types::{LogRecord, LogScanner};
 
+use crate::read::prefetch::READS_AT_ONCE;
 use crate::tenant::Tenant;
 
-/// How many appends are prefetched together.
-pub const APPENDS_AT_ONCE: usize = 16;
-/// A longer append has enough records of its own for their waits to overlap.
-const SHORT_APPEND_BYTES: usize = 512;
-
-/// Hints at the tenants of these appends, and at the pages of the short ones. No entry has been checked.
-pub fn prefetch_appends(appends: &[(&Tenant, &[u8])]) {
-    for (Tenant(attachment), _) in appends {
+pub fn prefetch_appends(tenants: &[&Tenant]) {
+    for Tenant(attachment) in tenants {
         attachment.prefetch();
         attachment.writer.prefetch_fields();
     }
-    let (batch, mut logs) =
-        (&mut PrefetchBatch::default(), SmallVec::<[_; APPENDS_AT_ONCE]>::new());
-    for (Tenant(attachment), _) in appends {
+    let (batch, mut logs) = (&mut PrefetchBatch::default(), SmallVec::<[_; READS_AT_ONCE]>::new());
+    for Tenant(attachment) in tenants {
         let Some(log) = attachment.writer.log.try_lock() else { continue };
         batch.add(&*attachment.writer.appending);
-        attachment.reader.note_progress(batch);
         batch.add(&attachment.reader.view.load().index_load);
         log.open.as_ref().inspect(|open| batch.add(&*open.layer));
         if let Some(last) = log.marks.back() {
@@ -38,23 +29,14 @@ pub fn prefetch_appends(appends: &[(&Tenant, &[u8])]) {
         logs.push(log);
     }
     batch.issue();
-    for (Tenant(attachment), _) in appends {
+    for Tenant(attachment) in tenants {
         attachment.prefetch_liveness();
         // These have no address to hint at, but plain loads overlap too.
         black_box((attachment.writer.undurable.bytes(), attachment.writer.bookkeeping.bytes()));
+        attachment.reader.touch_progress();
     }
     for log in logs {
         log.open.as_ref().inspect(|open| open.layer.note_ends(batch));
     }
     batch.issue();
-    let mut records = SmallVec::<[_; 4 * APPENDS_AT_ONCE]>::new();
-    for (Tenant(attachment), entries) in
-        appends.iter().filter(|it| it.1.len() <= SHORT_APPEND_BYTES)
-    {
-        let mut scanner = LogScanner::without_digest(entries);
-        while let Ok(Some(LogRecord { page, record, .. })) = scanner.try_next() {
-            records.push((&attachment.reader.pages, page, record.len()));
-        }
-    }
-    prefetch_tails(records.iter().copied());
 }
