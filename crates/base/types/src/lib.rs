@@ -9,6 +9,7 @@ mod ids;
 mod index;
 mod lease;
 mod log;
+pub mod lz4_block;
 mod packed_page;
 mod packing;
 mod part;

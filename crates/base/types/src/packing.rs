@@ -13,7 +13,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use crate::{Malformed, Page, Redo};
+use crate::{Malformed, Page, Redo, lz4_block};
 
 /// The lengths of records that are worth packing. A shorter one gains too little, and the packed form
 /// of a longer one might not fit a length of 16 bits.
@@ -28,10 +28,8 @@ const LZ4: u8 = 1;
 const MALFORMED: Malformed = Malformed("a packed record contradicts itself");
 
 thread_local! {
-    static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> = RefCell::new((
-        vec![0; lz4_flex::block::get_maximum_output_size(u16::MAX.into())],
-        Vec::new(),
-    ));
+    static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> =
+        RefCell::new((vec![0; u16::MAX.into()], Vec::new()));
 }
 
 /// A record as it is stored.
@@ -99,7 +97,7 @@ pub fn pack_coarsely(plain: &[u8], out: &mut Vec<u8>) {
 fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
-    SCRATCH.with_borrow_mut(|(compressed, runs)| {
+    SCRATCH.with_borrow_mut(|(scratch, runs)| {
         find_runs::<UNIT_WORDS>(words, runs);
         let kept_bytes = |&[_, count]: &[u16; 2]| usize::from(count) * WORD_BYTES + RUN_BYTES;
         out.reserve(runs.iter().map(kept_bytes).sum::<usize>() + tail.len() + TRAILER_BYTES);
@@ -109,10 +107,10 @@ fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
         let rest = Some(&out[start..]).filter(|rest| tries_lz4 && !looks_like_noise(rest));
-        let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
-            Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
+        let codec = match rest.and_then(|rest| lz4_block::compress(rest, scratch)) {
+            Some(compressed) if compressed.len() < rest_bytes - rest_bytes / 8 => {
                 out.truncate(start);
-                out.extend_from_slice(&compressed[..bytes]);
+                out.extend_from_slice(compressed);
                 LZ4
             }
             _ => PLAIN,
@@ -144,10 +142,9 @@ fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
     };
     match codec {
         PLAIN => spread(rest),
-        LZ4 => SCRATCH.with_borrow_mut(|(scratch, _)| {
-            let bytes = lz4_flex::decompress_into(rest, scratch).ok()?;
-            spread(&scratch[..bytes])
-        }),
+        LZ4 => {
+            SCRATCH.with_borrow_mut(|(scratch, _)| spread(lz4_block::decompress(rest, scratch)?))
+        }
         _ => None,
     }?;
     Some(out)

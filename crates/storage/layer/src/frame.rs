@@ -4,7 +4,7 @@
 //! frame = payload plain_length:u32 codec:u8 checksum:u32
 //! ```
 
-use tidewell_types::{Cursor, Malformed, looks_like_noise};
+use tidewell_types::{Cursor, Malformed, looks_like_noise, lz4_block};
 
 use crate::{LayerId, zero_runs};
 
@@ -19,6 +19,8 @@ const MAX_EXPANSION: usize = 255;
 const LEAST_COMPRESSED_BYTES: usize = 128;
 /// At most this many frames in a row are left plain without a trial.
 const MOST_UNTRIED: u32 = 16;
+/// The same in a hurry. Every trial fails on small records of rows, and takes as long as writing four frames.
+const MOST_UNTRIED_IN_A_HURRY: u32 = 64;
 
 /// Compresses the frames of one layer. After a frame that has not shrunk it leaves the next one plain
 /// without trying, after another the next two, and so on. So noise costs next to nothing.
@@ -62,17 +64,16 @@ impl Compressor {
             self.backoff = 0;
             return Some(&self.without_zeros);
         }
-        let room = lz4_flex::block::get_maximum_output_size(plain.len());
-        self.scratch.resize(room.max(self.scratch.len()), 0);
-        let length = lz4_flex::compress_into(plain, &mut self.scratch).ok()?;
+        let compressed = lz4_block::compress(plain, &mut self.scratch)?;
         // A smaller gain is not worth decompressing at every read.
-        if length < plain.len() - plain.len() / if self.is_hurried { 4 } else { 16 } {
+        if compressed.len() < plain.len() - plain.len() / if self.is_hurried { 4 } else { 16 } {
             self.backoff = 0;
-            return Some(&self.scratch[..length]);
+            return Some(compressed);
         }
         // A short block between two bases says little about the others.
         if plain.len() >= 8 * LEAST_COMPRESSED_BYTES {
-            self.backoff = (2 * self.backoff).clamp(1, MOST_UNTRIED);
+            let most = if self.is_hurried { MOST_UNTRIED_IN_A_HURRY } else { MOST_UNTRIED };
+            self.backoff = (2 * self.backoff).clamp(1, most);
             self.untried = self.backoff;
         }
         None
@@ -132,8 +133,8 @@ pub fn open<'a>(frame: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<&'a [u8], M
             if scratch.len() < length {
                 scratch.resize(length, 0);
             }
-            match lz4_flex::decompress_into(payload, &mut scratch[..length]) {
-                Ok(written) if written == length => Ok(&scratch[..length]),
+            match lz4_block::decompress(payload, &mut scratch[..length]) {
+                Some(plain) if plain.len() == length => Ok(plain),
                 _ => Err(Malformed("a frame does not decompress")),
             }
         }
@@ -172,5 +173,18 @@ mod tests {
             });
             assert_eq!(is_compressed, expected);
         }
+    }
+
+    #[test]
+    fn a_hurried_compressor_seldom_tries_noise_and_still_notices_a_change() {
+        let mut compressor = Compressor { is_hurried: true, ..Compressor::default() };
+        let (mut noise, mut trials) = (vec![0; 2048], 0);
+        fastrand::Rng::with_seed(1).fill(&mut noise);
+        for _ in 0..1000 {
+            trials += usize::from(compressor.untried == 0);
+            assert!(compressor.compress(&noise).is_none());
+        }
+        assert!(trials < 25, "{trials}");
+        assert!((0..=64).any(|_| compressor.compress(&[1; 2048]).is_some()));
     }
 }

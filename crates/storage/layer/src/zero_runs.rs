@@ -50,12 +50,14 @@ fn put_overflow(out: &mut Vec<u8>, length: usize) {
 
 #[cfg(test)]
 mod tests {
+    use tidewell_types::lz4_block;
+
     use super::*;
 
     fn compressed(plain: &[u8]) -> Vec<u8> {
         let mut block = Vec::new();
         compress(plain, &mut block);
-        assert!(lz4_flex::decompress(&block, plain.len()).unwrap() == plain);
+        assert!(lz4_block::decompress(&block, &mut vec![7; plain.len()]) == Some(plain));
         block
     }
 
