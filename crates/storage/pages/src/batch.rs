@@ -13,7 +13,7 @@ use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
-use crate::leaf::LeafNo;
+use crate::leaf::{Leaf, LeafNo};
 use crate::page_set::ChangedPage;
 use crate::pool::{Leaves, PagePool, position_in};
 use crate::span::{Base, HEADER_BYTES, Span};
@@ -30,6 +30,7 @@ pub struct Batch {
     changes: Vec<Change>,
     /// One for each change that is a base.
     bases: Vec<Base>,
+    arrived_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +57,13 @@ pub struct Inserted {
 impl Batch {
     /// With room for so many records.
     pub fn with_capacity(records: usize) -> Batch {
-        Batch { changes: Vec::with_capacity(records), bases: Vec::new() }
+        Batch { changes: Vec::with_capacity(records), ..Batch::default() }
+    }
+
+    /// Says when its append arrived, from which the table learns whose tails grow fast.
+    #[must_use]
+    pub fn arrived_at(self, ms: u64) -> Batch {
+        Batch { arrived_ms: ms, ..self }
     }
 
     /// How many versions it has.
@@ -88,11 +95,11 @@ struct Group<'a> {
 }
 
 impl Group<'_> {
-    /// The entry of the change at this place in the group.
+    /// The leaf of the change at this place in the group.
     #[inline]
-    fn entry(&mut self, at: usize, page: PageNo) -> &mut Entry {
+    fn leaf(&mut self, at: usize) -> &mut Leaf {
         let (bucket, leaf) = self.leaves[at];
-        self.locked[bucket][leaf].get(page).expect("it was added when the group was locked")
+        &mut self.locked[bucket][leaf]
     }
 }
 
@@ -114,17 +121,20 @@ impl PageTable {
             inserted.memory_bytes += self.lock_group(rest, &mut group) as u64;
             let changes;
             (changes, rest) = rest.split_at(group.leaves.len());
+            let mut ranks = [0; GROUP_RECORDS];
             for (at, change) in changes.iter().enumerate() {
-                hints.add(group.entry(at, change.page));
+                let leaf = group.leaf(at);
+                ranks[at] = leaf.rank(change.page);
+                hints.add(leaf.at(ranks[at]));
             }
             self.note_buckets(rest, hints);
             hints.issue_for_writing();
             for (at, change) in changes.iter().enumerate() {
-                note_tail(group.entry(at, change.page), change, hints);
+                note_tail(group.leaf(at).at(ranks[at]), change, hints);
             }
             hints.issue_for_writing();
             for (at, &Change { page, lsn, start, record_bytes, is_base }) in (0..).zip(changes) {
-                let entry = group.entry(at, page);
+                let entry = group.leaf(at).at(ranks[at]);
                 if entry.changed_at <= since {
                     changed.extend([ChangedPage { page, earlier_end: entry.newest.tail_end() }]);
                 }
@@ -137,6 +147,9 @@ impl PageTable {
                 let record = &wal[start as usize..][..record_bytes.into()];
                 let has_room = entry.newest.has_room_for(lsn, record);
                 let capacity = if has_room { entry.newest.tail_capacity() } else { 0 };
+                if has_room {
+                    entry.make_room(&self.pool.arena, record, batch.arrived_ms);
+                }
                 if entry.push_record(&self.pool.arena, lsn, record) {
                     inserted.long_chains.push((page, lsn));
                 }

@@ -5,10 +5,16 @@ use std::collections::VecDeque;
 use tidewell_resources::Arena;
 use tidewell_types::Lsn;
 
-use crate::span::{Base, Damaged, Origin, Span};
+use crate::span::{Base, Damaged, HEADER_BYTES, Origin, Span};
 
 /// A page is due to be materialized once this many records have followed its last base.
 pub const LONG_CHAIN: u8 = 112;
+/// The unit of [`Entry::filled_at`].
+const TICK_MS: u64 = 16;
+/// A tail is *busy* if it is full again within about a second.
+const BUSY_TICKS: u16 = 64;
+/// A shorter tail grows by half or more anyway.
+const LEAST_DOUBLED_BYTES: usize = 512;
 
 #[repr(align(64))]
 pub struct Entry {
@@ -23,6 +29,8 @@ pub struct Entry {
     pub heat: f32,
     /// How many records have followed its last base in the layers, as far as that is known.
     pub chain: u8,
+    /// When a record last found its tail full, in ticks. It wraps.
+    filled_at: u16,
 }
 
 const _: () = assert!(size_of::<Entry>() == 64);
@@ -37,7 +45,7 @@ impl Entry {
     /// A page that the layers have as of `lsn`, and that has not changed since.
     pub fn unchanged_above(lsn: Lsn) -> Entry {
         let newest = Span::new(lsn, Origin::Cached, None);
-        Entry { newest, older: None, changed_at: lsn, heat: 0.0, chain: 0 }
+        Entry { newest, older: None, changed_at: lsn, heat: 0.0, chain: 0, filled_at: 0 }
     }
 
     /// How many spans it has.
@@ -103,6 +111,30 @@ impl Entry {
         self.has_older_spans() || self.newest.base.is_some() || self.newest.tail.is_some()
     }
 
+    /// Doubles a busy tail that `record` does not fit, but not beyond what its chain will need.
+    ///
+    /// A tail otherwise grows in small steps, since its spare room comes out of the cache, and each step
+    /// copies it from cold memory. Most records go to a few pages, which soon use up any room.
+    #[inline]
+    pub fn make_room(&mut self, arena: &Arena, record: &[u8], now_ms: u64) {
+        let Span { tail: Some(tail), records, .. } = &mut self.newest else { return };
+        let record_bytes = HEADER_BYTES + record.len();
+        if tail.len() + record_bytes <= tail.capacity() {
+            return;
+        }
+        let now = (now_ms / TICK_MS) as u16;
+        // Filling up twice in one append says nothing of later ones, and its footprint allows for small steps.
+        let is_busy = (1..BUSY_TICKS).contains(&now.wrapping_sub(self.filled_at));
+        self.filled_at = now;
+        if is_busy && tail.len() >= LEAST_DOUBLED_BYTES {
+            let coming = (LONG_CHAIN - self.chain).into();
+            let bytes = tail.len() * usize::from(*records).min(coming) / usize::from(*records);
+            if bytes > record_bytes {
+                arena.reserve(tail, bytes);
+            }
+        }
+    }
+
     /// Adds a record, and tells whether that has made the chain long.
     #[inline]
     pub fn push_record(&mut self, arena: &Arena, lsn: Lsn, record: &[u8]) -> bool {
@@ -124,6 +156,11 @@ impl Entry {
     /// Makes a span begin with the page as of `lsn`, and returns it. Its base is missing if it is new.
     /// `None` if the entry does not reach back that far.
     pub fn split(&mut self, arena: &Arena, lsn: Lsn) -> Result<Option<&mut Span>, Damaged> {
+        // A tail that stays whole need not be loaded, and will be verified at its next use.
+        if self.changed_at <= lsn && self.newest.records > 0 {
+            self.insert(self.len(), Span::new(self.changed_at, Origin::Cached, None));
+            return Ok(Some(&mut self.newest));
+        }
         let Some(index) = self.index_at(lsn) else { return Ok(None) };
         let Some(later) = self.span_mut(index).split_after(arena, lsn)? else {
             return Ok(Some(self.span_mut(index)));
@@ -193,5 +230,45 @@ impl Entry {
             std::mem::swap(&mut span, &mut self.newest);
         }
         older.insert(index.min(older.len()), span);
+    }
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use tidewell_resources::ChunkPool;
+
+    use super::*;
+
+    /// The capacities that a tail goes through, if a whole chain's records come so far apart.
+    fn capacities(gap_ms: u64) -> Vec<usize> {
+        let (arena, mut entry) = (Arena::new(ChunkPool::default()), Entry::default());
+        let mut capacities = Vec::from_iter((1..=LONG_CHAIN.into()).map(|lsn| {
+            entry.make_room(&arena, &[lsn as u8; 60], 5000 + lsn * gap_ms);
+            entry.push_record(&arena, Lsn(lsn), &[lsn as u8; 60]);
+            entry.newest.tail_capacity()
+        }));
+        let expected = (1..=LONG_CHAIN).map(|lsn| (Lsn(lsn.into()), vec![lsn; 60]));
+        assert!(entry.newest.records().unwrap().map(|it| (it.0, it.1.to_vec())).eq(expected));
+        capacities.dedup();
+        capacities
+    }
+
+    #[test]
+    fn only_a_tail_that_keeps_filling_up_doubles_and_not_far_past_its_chain() {
+        let (busy, slow) = (capacities(20), capacities(1000));
+        assert!(2 * busy.len() <= slow.len(), "{busy:?} {slow:?}");
+        assert!(*busy.last().unwrap() <= slow.last().unwrap() * 5 / 4, "{busy:?}");
+        assert_eq!(capacities(0), slow);
+    }
+
+    #[test]
+    fn damage_to_a_tail_that_a_split_leaves_whole_is_found_at_its_next_use() {
+        let (arena, mut entry) = (Arena::new(ChunkPool::default()), Entry::default());
+        (1..=3).for_each(|lsn| _ = entry.push_record(&arena, Lsn(lsn), &[1; 60]));
+        let mut damaged = entry.newest.tail.as_deref().unwrap().to_vec();
+        damaged[10] ^= 4;
+        entry.newest.tail = Some(arena.copy_of(&[&damaged]));
+        assert_eq!(entry.split(&arena, Lsn(5)).unwrap().unwrap().start, Lsn(3));
+        assert!(entry.span(0).records().is_err());
     }
 }

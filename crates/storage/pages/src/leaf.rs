@@ -65,8 +65,9 @@ impl Leaf {
         self.entries.capacity() * size_of::<Entry>()
     }
 
+    /// The place of `page` in the array, until an entry is added or removed.
     #[inline]
-    fn rank(&self, page: PageNo) -> usize {
+    pub fn rank(&self, page: PageNo) -> usize {
         (self.present & (bit_of(page) - 1)).count_ones() as usize
     }
 
@@ -80,6 +81,12 @@ impl Leaf {
     pub fn get(&mut self, page: PageNo) -> Option<&mut Entry> {
         let rank = self.has(page).then(|| self.rank(page))?;
         self.entries.get_mut(rank)
+    }
+
+    /// The entry with this [rank](Leaf::rank).
+    #[inline]
+    pub fn at(&mut self, rank: usize) -> &mut Entry {
+        &mut self.entries[rank]
     }
 
     /// `page` must have no entry yet.

@@ -27,7 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use self::buffer::Buffer;
 use self::buffer::{DrainingFilter, total_bytes};
-use self::size_class::{SLAB_CLASSES, SizeClass};
+use self::size_class::{SLAB_CLASSES, SLACK_LIMIT_BYTES, SizeClass};
 use self::slabs::{Census, Slabs, Slot};
 use crate::chunk_pool::{ChunkPool, SLAB_BYTES};
 
@@ -121,6 +121,13 @@ impl Arena {
         if !buffer.as_mut().is_some_and(|buffer| buffer.try_extend(parts)) {
             self.grow(buffer, parts);
         }
+    }
+
+    /// Moves `buffer` to where it has room for `bytes` more, or for 4 KiB if that is less.
+    #[inline(never)]
+    pub fn reserve(&self, buffer: &mut Buffer, bytes: usize) {
+        let class = SizeClass::roomy(buffer.len() + bytes.min(SLACK_LIMIT_BYTES / 2));
+        *buffer = self.shared().allocate(class, buffer, &[]);
     }
 
     #[inline(never)]

@@ -117,6 +117,7 @@ impl Memtable {
         (times, now_ms): (&WriterTimes, u64),
     ) -> Inserted {
         let mut changed = SmallVec::<[_; 16]>::with_capacity(batch.versions());
+        let batch = batch.arrived_at(now_ms);
         let mut inserted = table.insert(batch, entries, (&mut changed, self.start));
         let contents = &mut *self.contents.lock();
         let bytes_before = contents.pages.memory_bytes();
