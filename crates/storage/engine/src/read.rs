@@ -117,6 +117,8 @@ impl<'a> PageRead<'a> {
         let restored = spilled.await.map(|base| self.reader.restore(base));
         self.stats.files = restored.iter().len();
         self.stats.layers = self.stats.files;
+        // A cut is about to replace the base, and no later cut could use one that was computed.
+        let keeps_computed = from != Cursor::ProvenBase;
         while let Some(lacked) = self.walk(from).await? {
             // The layers below the newest images may have been collected.
             let is_past = self.lsn < view.newest_image;
@@ -124,7 +126,7 @@ impl<'a> PageRead<'a> {
             if at == self.lsn {
                 write_around.record_history_read();
             }
-            self.read_layers(view, at).await?;
+            self.read_layers(view, at, keeps_computed).await?;
             from = Cursor::After(at);
         }
         restored.filter(|_| !has_room).inspect(|&place| pages.evict_restored(self.page, place));
@@ -165,7 +167,12 @@ impl<'a> PageRead<'a> {
     }
 
     /// Begins the page again as the layers have it at `at`, and offers that to the page table.
-    async fn read_layers(&mut self, view: &View, at: Lsn) -> Result<(), ReadError> {
+    async fn read_layers(
+        &mut self,
+        view: &View,
+        at: Lsn,
+        keeps_computed: bool,
+    ) -> Result<(), ReadError> {
         let Reader { context, pages, .. } = self.reader;
         let is_wanted =
             (at < self.lsn || pages.known_above(self.page) <= at) && context.page_pool.has_room();
@@ -190,7 +197,7 @@ impl<'a> PageRead<'a> {
             // Images leave out a page of zeros, so nothing tells when that was last changed.
             self.builder.begin_with_zeros(at);
         }
-        if is_wanted {
+        if is_wanted && (keeps_computed || only_base.is_some()) {
             let is_spilled = self.stats.waited_on_store
                 && self.reader.is_worth_spilling(self.page, self.stats.files);
             self.offer(at, only_base)?;

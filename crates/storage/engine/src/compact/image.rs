@@ -165,7 +165,8 @@ impl PageImage {
     /// The page as a packed base, unless it is all zeros.
     fn into_packed(mut self, redo: &dyn Redo) -> Option<Vec<u8>> {
         if let Some(contents) = self.contents {
-            self.packed.clear();
+            // Growing the old base's buffer would copy it.
+            self.packed = Vec::new();
             if *contents != [0; PAGE_BYTES] {
                 pack(&redo.base_of(&contents), &mut self.packed);
             }
