@@ -4,6 +4,7 @@
 //! and that every flaw is caught. The models share no code with the server, and each takes the
 //! others' results for granted.
 
+pub mod adoption;
 pub mod ancestry;
 pub mod branches;
 pub mod election;

@@ -1,5 +1,6 @@
 //! Each model keeps its promises in every order, and each of its flaws is caught.
 
+mod adoption;
 mod ancestry;
 mod branches;
 mod election;
