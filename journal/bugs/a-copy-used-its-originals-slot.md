@@ -16,8 +16,8 @@ A branch only kept the workers from starting, and an import was never taken for 
 A copy's preparation disables all subscriptions, and clears their slots' names. An export names its original in
 `tidewell_origin.json`, which an import turns into the label, so it is prepared like any other copy.
 
-Two ways remain, as with any copy of a data directory. An export that is started on an ordinary disk is not prepared.
-And if a table was in its first synchronization, `DROP SUBSCRIPTION` still drops that table's own slot.
+An export that is started on an ordinary disk is not prepared, like any copy of a data directory.
+[A later fix](a-drop-in-a-copy-took-the-originals-slot.md) covers tables in their first synchronization, and replaces the skipping of locked subscriptions below.
 
 The test is `no_copy_uses_a_publishers_slot_and_no_subscriber_skips_a_restored_publishers_commits`.
 

@@ -14,6 +14,7 @@ mod recovery;
 mod repair;
 mod settings;
 mod signals;
+mod subscriptions;
 mod supervisor;
 mod timeline;
 mod transfer;

@@ -4,10 +4,11 @@
 //! subscriptions and its `archive_command`. The label is replaced only after the copy has been
 //! prepared, so each step here is repeated after a crash.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewell_postgres::{FileSystem, Label};
 
 use super::recovery::{ANY_DATABASE, OWN_WAL_ONLY, recover_and_query};
+use super::subscriptions::recover_and_detach;
 use super::supervisor::Supervisor;
 use super::timeline;
 use super::transfer::ORIGIN_FILE;
@@ -18,18 +19,6 @@ archive_mode = 'off'
 max_logical_replication_workers = '0'
 synchronous_standby_names = ''
 ";
-
-/// A publisher's slot has moved on since the copy's state, and the original may still need it. This
-/// is `DISABLE` and `SET (slot_name = NONE)`, for the subscriptions of all databases at once.
-/// It returns a line like `true NAME` for each, with `false` if a prepared transaction has locked it.
-const DETACH_SUBSCRIPTIONS: &str = "WITH detached AS (\
-    UPDATE pg_subscription SET subenabled = false, subslotname = NULL WHERE oid IN (\
-        SELECT oid FROM pg_subscription WHERE subenabled OR subslotname IS NOT NULL \
-        FOR UPDATE SKIP LOCKED) RETURNING oid) \
-    SELECT (oid IN (TABLE detached))::text || ' ' || subname FROM pg_subscription \
-    WHERE subenabled OR subslotname IS NOT NULL";
-/// While a copy has this file, no subscription runs. Its user removes it.
-const UNDETACHED_FILE: &str = "tidewell_undetached_subscriptions";
 
 /// The past is a standby that follows nothing, since only a standby refuses every write.
 const FROZEN: [&str; 9] = [
@@ -115,37 +104,11 @@ impl Lineage {
     /// Returns the settings that the postmaster needs.
     pub async fn before_each_start(self, files: &FileSystem) -> Result<Vec<&'static str>> {
         if self != Lineage::Past {
-            let must_stop = files.read_file(UNDETACHED_FILE).await?.is_some();
-            return Ok(Vec::from_iter(must_stop.then_some("max_logical_replication_workers=0")));
+            return Ok(Vec::new());
         }
         files.append_to_file("standby.signal", b"").await?;
         Ok([&OWN_WAL_ONLY[..], &FROZEN].concat())
     }
-}
-
-async fn recover_and_detach(supervisor: &Supervisor<'_>, files: &FileSystem) -> Result<()> {
-    let mut is_any_locked = false;
-    for line in recover_and_query(supervisor, files, ANY_DATABASE, DETACH_SUBSCRIPTIONS).await? {
-        match line.split_once(' ').context("PostgreSQL has given no subscription's name")? {
-            ("true", name) => tracing::warn!(
-                "the subscription {name} is disabled and has no slot, since its publisher may have \
-                 gone on from this state; the publisher still has the slot"
-            ),
-            (_, name) => {
-                is_any_locked = true;
-                tracing::warn!(
-                    "a prepared transaction has locked the subscription {name}, so none runs; \
-                     end that transaction, disable it and clear its slot_name, and then remove \
-                     {UNDETACHED_FILE} from the data directory"
-                );
-            }
-        }
-    }
-    match is_any_locked {
-        true => files.append_to_file(UNDETACHED_FILE, b"").await?,
-        false => files.remove_file(UNDETACHED_FILE)?,
-    }
-    Ok(())
 }
 
 /// A subscriber would resume at a position of the replaced state, and skip all commits before it.

@@ -3,7 +3,7 @@
 
 use std::process::Stdio;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use tidewell_postgres::FileSystem;
 use tokio::io::AsyncWriteExt;
 
@@ -44,6 +44,16 @@ pub const OWN_WAL_ONLY: [&str; 9] = [
     "ignore_invalid_pages=on",
 ];
 
+/// The first session after a start opens most catalogs, so it waits for a lock on any of them.
+const LOCKED_CATALOG: &str = "; if that is a lock timeout, a prepared transaction has locked a system \
+    catalog, and PostgreSQL admits nobody after a restart in that state, so choose a point before that \
+    transaction was prepared or after it ended";
+
+/// The answer is exact only after a clean stop, which gives each of them a file.
+pub fn has_prepared_transactions(files: &FileSystem) -> Result<bool> {
+    Ok(!files.list_directory("pg_twophase")?.is_empty())
+}
+
 /// Replays all of `pg_wal`, also a standby's, runs a query, and stops cleanly. Returns the values of
 /// the query's only column.
 pub async fn recover_and_query(
@@ -70,7 +80,7 @@ pub async fn recover_and_query(
     }
     let _mount = supervisor.mount(files)?;
     let mut command = supervisor.postgres(&["--single"], &settings);
-    command.arg(database).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    command.args(["--", database]).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
     let mut postgres = spawn(&mut command)?;
     let mut input = postgres.stdin.take().context("PostgreSQL has no input")?;
     // If it has failed already, its status says so.
@@ -81,11 +91,10 @@ pub async fn recover_and_query(
         failure = files.failure() => bail!(failure),
         output = postgres.wait_with_output() => output?,
     };
-    ensure!(
-        output.status.success(),
-        "PostgreSQL has failed ({}), and its log says why",
-        output.status
-    );
+    if !output.status.success() {
+        let advice = if has_prepared_transactions(files)? { LOCKED_CATALOG } else { "" };
+        bail!("PostgreSQL has failed ({}), and its log says why{advice}", output.status);
+    }
     let text = String::from_utf8_lossy(&output.stdout);
     Ok(text.lines().filter_map(value_in).map(String::from).collect())
 }

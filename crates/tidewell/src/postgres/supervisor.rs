@@ -25,6 +25,7 @@ use super::lineage::{Lineage, is_standby};
 use super::repair::repair;
 use super::settings::{REQUIRED, configuration};
 use super::signals::Signals;
+use super::subscriptions::{QUARANTINE_ENVIRONMENT, QUARANTINE_SETTING, is_quarantined};
 use super::{Args, watchdog};
 
 /// How often the start's progress is looked up, which needs only this process's memory.
@@ -80,12 +81,18 @@ impl<'a> Supervisor<'a> {
         self.wait_for_address().await?;
         let mut failed_replays = 0;
         loop {
-            let settings = lineage.before_each_start(files).await?;
+            let mut settings = lineage.before_each_start(files).await?;
+            let mut environment = Vec::new();
+            if is_quarantined(files).await? {
+                settings.push(QUARANTINE_SETTING);
+                environment.extend(QUARANTINE_ENVIRONMENT);
+            }
             repair(self, files).await?;
             let is_replaying = is_standby(files).await?;
             let _stop_is_ours = signals.defer_stop().await;
             let mount = self.mount(files)?;
-            let mut postmaster = spawn(self.postgres(&[], &settings).stdout(io::stderr()))?;
+            let mut postmaster =
+                spawn(self.postgres(&[], &settings).envs(environment).stdout(io::stderr()))?;
             let mut ready_at = None;
             let announce = async |pid| {
                 self.announce(files, pid, lineage.url_options()).await?;

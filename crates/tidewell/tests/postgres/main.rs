@@ -18,5 +18,6 @@ mod rig;
 #[path = "../cli/shell.rs"]
 mod shell;
 mod starts;
+mod subscriptions;
 mod syncs;
 mod transfer;

@@ -1,6 +1,7 @@
 """`DROP SUBSCRIPTION` in a branch leaves the publisher's slot, also if the subscription had been locked.
 
-The original is stopped meanwhile. --control ends the prepared transaction before branching.
+It may be refused until PostgreSQL's hint has been followed. The original is stopped meanwhile.
+--control ends the prepared transaction before branching.
 """
 
 import postgres_scenario as pg
@@ -22,7 +23,10 @@ def check() -> tuple[bool, str]:
         shop.stop()
         trial = pg.start(run, "trial", FLAG)
         trial.attempt("ROLLBACK PREPARED 'change'")
-        trial.sql("DROP SUBSCRIPTION feed")
+        if "tidewell_undetached_subscriptions" in trial.attempt("DROP SUBSCRIPTION feed").stderr:
+            trial.sql("ALTER SUBSCRIPTION feed DISABLE")
+            trial.sql("ALTER SUBSCRIPTION feed SET (slot_name = NONE)", "DROP SUBSCRIPTION feed")
+        assert not trial.sql("TABLE pg_subscription")
         slots = source.sql("SELECT slot_name FROM pg_replication_slots")
         return slots != "feed", f"the publisher has the slots {slots.split()}"
 

@@ -1,0 +1,57 @@
+# `DROP SUBSCRIPTION` in a copy took the original's slot
+
+## Who found it
+
+An independent test of PostgreSQL, by a model, found the first case below. The other two were known limits of
+[the fix that detaches a copy's subscriptions](a-copy-used-its-originals-slot.md).
+
+## How it showed
+
+1. A prepared transaction had altered a subscription when a branch was made. `DROP SUBSCRIPTION` in the branch then
+   dropped the original's slot at the publisher.
+2. If a table was in its first synchronization, it dropped that table's own slot.
+3. If the `CREATE SUBSCRIPTION` itself was only prepared, the copy's first start did not see it. Once committed, it was
+   enabled and had the original's slot.
+
+## The cause
+
+The first start edits the catalog, and a prepared transaction can lock a row or hide it. The fallback only stopped the
+workers, but `DROP SUBSCRIPTION` connects from the user's own session. And the name of a table's slot is in no catalog. It is
+computed from the subscription's OID, the table's OID and the system identifier, which a copy shares with its original.
+
+## The fix
+
+There is one rule: a copy is either wholly detached, or its server cannot connect to a publisher.
+
+- To detach, the first start disables all subscriptions and clears their slots' names, as before. In each database that has one,
+  it also replaces the connection string of any with an unsynchronized table. PostgreSQL drops a subscription that has no slot's name
+  even if it cannot connect.
+- If there are prepared transactions, it rebuilds a unique index of `pg_subscription` and rolls that back. The build waits for any row
+  whose fate is open, and so runs into the lock timeout. No query sees such a row.
+- If any step fails, the copy is quarantined. Its postmaster gets two defaults with which libpq refuses to connect, and whose value is the
+  name of the file that marks the copy. `DROP SUBSCRIPTION` then fails with that name, and with PostgreSQL's own hint.
+
+These options were considered, and none was built:
+
+| Option | Why it lost |
+|---|---|
+| Roll the prepared transaction back | Its coordinator may have decided to commit it. |
+| Refuse to start | Only a running server can end the transaction, and a restore may have no other point to go to. |
+| Give a copy a new system identifier | It mends only the second case, and tools that archive WAL tie an archive to that identifier. |
+| Replace every connection string | Resuming after an undelete would need the publisher's password again. |
+| Edit every version of each row in the catalog's file | It needs no quarantine, but it depends on each version's layout of rows and on page checksums. |
+| Hide `libpqwalreceiver` from the server | It would spare `dblink`, but a subscription with an unsynchronized table could then not be dropped at all. |
+
+## The tests
+
+`crates/tidewell/tests/postgres/subscriptions.rs` has all three cases, and a restore that resumes beside an unrelated prepared transaction.
+`testing/regressions/drop_in_an_undetached_copy_takes_the_originals_slot.py` is the finder's script. It now accepts the refusal, follows
+the hint, and demands that the subscription is gone and the slot is not.
+
+## What it cost
+
+A copy's first start runs PostgreSQL once more for each database that has a subscription, and once more if there are prepared
+transactions. Other copies pay nothing. It was not timed.
+
+The quarantine also stops `dblink`, `postgres_fdw` and a standby that is made from the copy. A connection string that sets both `service` and
+`ssl_max_protocol_version` would get through it. A prepared transaction that has only read `pg_subscription` may cause a needless one.
