@@ -30,15 +30,7 @@ in the index, `a_server_may_spell_the_clusters_bucket_in_another_way` in the con
 
 No request, and no change of format. It was not timed.
 
-## What remains
+## What remained
 
-The same loss follows from a `--dir` or an `--etcd-prefix` that is not the controllers', since its lock keeps
-nobody out. The adoption's fence stops a server, but a leader attaches again above it.
-`testing/known-issues/wrong_directory_adopts_a_running_cluster.py` shows this. These fixes were considered, and
-none has been built:
-
-| Option | What stands in the way |
-|---|---|
-| Refuse records that do not name the cluster | Empty records are also what the loss of the directory leaves, and an idle cluster writes nothing that would show it to be alive. |
-| Mark the fence as damaged | A repeat of an interrupted adoption would take every tenant for `corrupt`, and new names would not be fenced. |
-| Have every attach read the label after it has written its index | This looks right, since the claim precedes the fences. It changes rule 5, so the model must check it first, and it adds a round trip to each failover. |
+The same loss followed from a `--dir` or an `--etcd-prefix` that is not the controllers'. That has
+[a fix of its own](a-wrong-directory-adopted-a-running-cluster.md).

@@ -15,7 +15,7 @@ use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, Ser
 use tidewell_cache::{FileSystem, LayerCache};
 use tidewell_engine::Host;
 use tidewell_index::keys::{NAMES, WRITTEN_AND_DELETED};
-use tidewell_index::{LabelError, Membership, check_label};
+use tidewell_index::{BucketAdopted, LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Starting;
 use tidewell_protocol::serving::{VERSION, register_version};
@@ -78,6 +78,9 @@ pub enum StartError {
     /// The bucket is not the cluster's.
     #[error(transparent)]
     WrongBucket(#[from] LabelError),
+    /// The bucket has become another cluster's while the server ran.
+    #[error(transparent)]
+    Adopted(#[from] BucketAdopted),
     /// The controller is of another cluster.
     #[error(transparent)]
     NotAdmitted(#[from] NotAdmitted),
@@ -283,7 +286,9 @@ pub async fn serve(
             announcing.abort();
             Ok(())
         };
-        tokio::try_join!(biased; permitted, announced, async { Ok(link.run(generation_floor).await?) }).map(drop)
+        let adopted = async { Err::<(), _>(server.host.bucket_adopted().await.into()) };
+        let linked = async { Ok(link.run(generation_floor).await?) };
+        tokio::try_join!(biased; permitted, announced, adopted, linked).map(drop)
     };
     // The last flushes need their leases, so the heartbeats go on meanwhile.
     let stopping = async {

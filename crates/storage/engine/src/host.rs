@@ -38,6 +38,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crossbeam_utils::sync::ShardedLock;
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
+use tidewell_index::LabelWatch;
 use tidewell_protocol::control::Ended;
 use tidewell_protocol::http::Route;
 use tidewell_store::Store;
@@ -69,6 +70,7 @@ pub struct Host {
     /// For attaches that a request waits for. If all of those began at once, each one's write would
     /// queue behind every read, and none would be done until nearly all were.
     hurried_turns: Semaphore,
+    label: LabelWatch,
     /// Why the last attach of each name failed, where that changes how the next is made.
     setbacks: Mutex<HashMap<TenantName, Setback>>,
     /// The verified source of each forced restore whose attach must be ordered again.
@@ -133,6 +135,7 @@ impl Host {
             hurried_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
             slots: ShardedLock::default(),
+            label: LabelWatch::default(),
             setbacks: Mutex::default(),
             verified_sources: Mutex::default(),
             awaiting_lease: watch::Sender::new(0),

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_resources::{Charge, Meter};
 use tidewell_store::{Store, Tries, Version};
@@ -20,6 +20,7 @@ use crate::index::{
     Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_root, first_number_after_loss,
 };
 use crate::kept_chunks::KeptChunks;
+use crate::label::{BucketAdopted, LabelWatch};
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
 use crate::stored::{Head, Indexes};
@@ -49,6 +50,8 @@ pub struct AttachOptions<'a> {
     /// The root of the confirmed index with which the former owner has handed over. Only an attach can
     /// follow that, so the first try does without reading the head (rule 20).
     pub last_root: Option<&'a [u8]>,
+    /// Checked once the attach index is stored, so that the attach cannot undo an adoption's fence.
+    pub label: Option<&'a LabelWatch>,
 }
 
 /// Resolves once the head with this receipt may be replaced.
@@ -82,6 +85,9 @@ pub enum AttachError {
     /// The index does not fit in memory. Nothing has been written, so its owner is not fenced.
     #[error(transparent)]
     NoRoom(#[from] NoRoom),
+    /// Another cluster has the bucket, and would see none of this attachment's commits.
+    #[error(transparent)]
+    Adopted(#[from] BucketAdopted),
 }
 
 /// A confirmed attach index. No earlier owner can commit any more.
@@ -141,11 +147,12 @@ pub async fn attach(
         }
         let confirmed = match options.force {
             // The former owner has not used the number, and a rival's attach index is never deleted.
+            // Nor has an adoption fenced the name yet, since only an owner can name a successor.
             None if named_successor.is_some() => {
                 indexes.create_for_move(&root.header, &root.encode().into()).await.stored()
             }
-            None => create_attach_index(indexes, &root).await,
-            Some(_) => Box::pin(create_forced_indexes(indexes, &mut root)).await,
+            None => create_attach_index(indexes, &root, options.label).await?,
+            Some(_) => Box::pin(create_forced_indexes(indexes, &mut root, options.label)).await?,
         };
         if let Some(version) = confirmed {
             return Ok(Attached {
@@ -173,20 +180,34 @@ pub fn last_layers(last_root: &[u8]) -> Vec<Arc<Layer>> {
 }
 
 /// Returns the ETag of the new index, if that has become the head.
-async fn create_attach_index(indexes: Indexes<'_>, root: &Root) -> Option<Version> {
-    let version = indexes.create(&root.header, &root.encode().into()).await.stored()?;
+async fn create_attach_index(
+    indexes: Indexes<'_>,
+    root: &Root,
+    label: Option<&LabelWatch>,
+) -> Result<Option<Version>, BucketAdopted> {
+    let created = indexes.create(&root.header, &root.encode().into()).await;
+    let Some(version) = created.stored() else { return Ok(None) };
     // The number may have been used and deleted long ago, so only a listing shows who won.
-    let (head, _) = indexes.store.retry_forever(|| indexes.list_head()).await?;
-    (head == root.header.number).then_some(version)
+    let head = indexes.store.retry_forever(|| indexes.list_head());
+    let checked = OptionFuture::from(label.map(|label| Box::pin(label.check(indexes.store))));
+    let (head, checked) = tokio::join!(biased; head, checked);
+    checked.transpose()?;
+    Ok(head.is_some_and(|(head, _)| head == root.header.number).then_some(version))
 }
 
 /// Creates the two damaged attach indexes of rule 15. The first wins the name from every rival, but
 /// a late DELETE of the lost history may remove it. The second is beyond that history's numbers.
-async fn create_forced_indexes(indexes: Indexes<'_>, root: &mut Root) -> Option<Version> {
+async fn create_forced_indexes(
+    indexes: Indexes<'_>,
+    root: &mut Root,
+    label: Option<&LabelWatch>,
+) -> Result<Option<Version>, BucketAdopted> {
     root.header.state = IndexState::Damaged;
-    create_attach_index(indexes, root).await?;
+    if create_attach_index(indexes, root, label).await?.is_none() {
+        return Ok(None);
+    }
     root.header = root.header.attached(root.header.generation, Nonce(indexes.store.nonce()));
-    create_attach_index(indexes, root).await
+    create_attach_index(indexes, root, label).await
 }
 
 /// Reads the head, and returns the root that the attach index is to be made from.

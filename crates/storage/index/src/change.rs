@@ -126,6 +126,7 @@ impl From<AttachError> for ChangeError {
             AttachError::Superseded { stored } => ChangeError::Fenced { stored },
             AttachError::Corrupt(corruption) => corruption.into(),
             AttachError::NoRoom(no_room) => no_room.into(),
+            AttachError::Adopted(adopted) => Error::unavailable(adopted).into(),
             AttachError::HeadChanged | AttachError::Contended => Error::conflict(error).into(),
         }
     }

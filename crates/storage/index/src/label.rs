@@ -10,6 +10,7 @@ mod endpoint;
 mod eras;
 mod error;
 mod format;
+mod watch;
 
 use tidewell_store::{
     Condition, Era, Eras, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store,
@@ -22,6 +23,7 @@ pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub(crate) use self::eras::{ERAS, check_record, decode_eras, encode_eras};
 pub use self::error::LabelError;
 pub(crate) use self::format::Fields;
+pub use self::watch::{BucketAdopted, LabelWatch};
 use crate::attach::FORCED_GENERATION_ROOM;
 use crate::keys;
 

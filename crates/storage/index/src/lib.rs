@@ -67,8 +67,8 @@ pub use index::{
 };
 pub use kept_chunks::KeptChunks;
 pub use label::{
-    Label, LabelError, Membership, add_endpoint, check_label, init_label, read_label,
-    remove_endpoint, reset_endpoints,
+    BucketAdopted, Label, LabelError, LabelWatch, Membership, add_endpoint, check_label,
+    init_label, read_label, remove_endpoint, reset_endpoints,
 };
 pub use ledger::{Names, NewObject};
 pub use lookup::{Lookup, lookup};

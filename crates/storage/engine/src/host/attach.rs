@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use futures::FutureExt;
 use tidewell_index::{
-    AttachError, AttachOptions, Attached, Committer, Corruption, Force, IndexBudget, IndexError,
-    attach, lookup, read_index,
+    AttachError, AttachOptions, Attached, BucketAdopted, Committer, Corruption, Force, IndexBudget,
+    IndexError, attach, lookup, read_index,
 };
 use tidewell_protocol::control::{
     EAGER_HEARTBEAT_PERIOD, HEARTBEAT_PERIOD, Inspect, Obstacle, Outcome, Purpose,
@@ -29,6 +29,14 @@ impl Host {
         let most = self.context.config.concurrent_attaches;
         let turns = servers.div_ceil(SERVERS_AT_FULL_PACE).clamp(1, most);
         self.turns_per_attach.store(turns as u32, Relaxed);
+    }
+
+    /// Resolves once an attach has found that the bucket is another cluster's. No later attach can
+    /// succeed, and each would leave an index, so the server should exit.
+    pub async fn bucket_adopted(&self) -> BucketAdopted {
+        // This first check spares the first attaches a download of the label.
+        _ = self.label.check(&self.context.store).await;
+        self.label.adopted().await
     }
 
     /// Gives the answer to the leader's order in either case.
@@ -87,6 +95,7 @@ impl Host {
         let options = AttachOptions {
             last_root: last_root.as_deref(),
             consent: Some(&consent),
+            label: Some(&self.label),
             receipts: &slot.receipts,
             budget: self.index_budget(slot),
             force: slot.force.as_deref().map(force),
@@ -157,6 +166,7 @@ impl Host {
             AttachError::Superseded { stored } => Outcome::Superseded { stored },
             AttachError::Contended => Outcome::Contended,
             AttachError::HeadChanged => refused(Error::conflict(error)),
+            AttachError::Adopted(error) => refused(Error::unavailable(error)),
             AttachError::NoRoom(error) => {
                 tracing::warn!(tenant = %name, %error, "could not attach");
                 self.context.metrics.refused_attaches.inc();

@@ -136,7 +136,7 @@ async fn apply_manifest(
     // Every name gets an index, so that a sweep removes whatever else the backup has under it.
     let mut names = list_names_by_any_key(former).await?;
     names.extend(manifest.entries.keys().chain(survey.borrowers.keys()).cloned());
-    // Servers check the label only as they start, so an empty cluster may have been running.
+    // An empty cluster may have been running, and may have attached a name before the claim.
     if has_been_served(store, url).await? {
         return Err(relabelling.overtaken().into());
     }

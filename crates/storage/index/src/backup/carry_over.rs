@@ -33,7 +33,7 @@ pub(super) async fn carry_heads_over(
         let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
         let base = read_base(indexes, receipts_of(&tenant)).await?;
         let newest_object = indexes.newest_object().await?;
-        let head = base.map(|it| it.header.generation.max(generation_above(it.header.number)));
+        let head = base.map(|it| reach_of(&it.root.header));
         Ok::<_, BackupError>(head.max(newest_object))
     };
     let reached = stream::iter(list_names().await?).map(reach);
@@ -44,9 +44,14 @@ pub(super) async fn carry_heads_over(
     let lost = receipts.values().flatten().map(|it| it.generation.max(generation_above(it.number)));
     let highest = reached.into_iter().flatten().chain(lost).max().unwrap_or_default();
     let next = &relabelling.next_era(store, highest, store.restored_unix_ms());
+    let relabelling = &*relabelling;
     let carry = |tenant: TenantName| async move {
         let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
         let Some(base) = fence(indexes, receipts_of(&tenant)).await? else { return Ok(None) };
+        // A forced attach before the claim may have jumped into the new era. A repeat begins above it.
+        if reach_of(&base.header) > next.first_generation() {
+            return Err(relabelling.overtaken().into());
+        }
         create_first_root(next, &continued(base, Indexes { store: next, ..indexes })).await?;
         Ok::<_, BackupError>(Some(tenant))
     };
@@ -55,11 +60,24 @@ pub(super) async fn carry_heads_over(
     Ok((next.clone(), carried.into_iter().flatten().collect()))
 }
 
-/// The head, which is marked as damaged if the name is corrupt. `None` if there is nothing to continue.
+/// The lowest generation at which an era can follow this index.
+fn reach_of(header: &Header) -> Generation {
+    header.generation.max(generation_above(header.number))
+}
+
+/// What a name continues from.
+struct Base {
+    /// The head, which is marked as damaged if the name is corrupt.
+    root: Root,
+    /// Whether an attachment may commit the index that follows it. On a corrupt name, only a forced one does.
+    needs_fence: bool,
+}
+
+/// `None` if there is nothing to continue.
 async fn read_base(
     indexes: Indexes<'_>,
     receipts: &[Receipt],
-) -> Result<Option<Root>, BackupError> {
+) -> Result<Option<Base>, BackupError> {
     let Examined { head, corruption } = Box::pin(indexes.examine(receipts)).await?;
     let mut root = match head {
         Some(Head { root: Ok(root), .. }) => root,
@@ -68,10 +86,11 @@ async fn read_base(
         None if corruption.as_ref().is_some_and(|it| it.is_damage()) => indexes.unused(),
         None => return Ok(None),
     };
+    let is_forced = root.header.state == IndexState::Damaged && !root.header.is_released;
     if corruption.is_some() && root.header.state != IndexState::Damaged {
         (root.header.state, root.header.is_released) = (IndexState::Damaged, false);
     }
-    Ok(Some(root))
+    Ok(Some(Base { root, needs_fence: corruption.is_none() || is_forced }))
 }
 
 /// Attaches the name in the former era (rule 5), and returns its last index there. A server that was
@@ -79,9 +98,8 @@ async fn read_base(
 async fn fence(indexes: Indexes<'_>, receipts: &[Receipt]) -> Result<Option<Root>, BackupError> {
     loop {
         let mut root = match read_base(indexes, receipts).await? {
-            Some(root) if root.header.state != IndexState::Damaged => root,
-            // No server commits to such a name.
-            base => return Ok(base),
+            Some(Base { root, needs_fence: true }) => root,
+            base => return Ok(base.map(|it| it.root)),
         };
         let generation = Generation(root.header.generation.0.saturating_add(1));
         root.header = root.header.attached(generation, Nonce(indexes.store.nonce()));

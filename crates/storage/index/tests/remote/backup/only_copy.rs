@@ -5,6 +5,7 @@ mod generations;
 mod ids;
 mod provenance;
 mod relabelling;
+mod running;
 mod runs;
 mod spellings;
 
