@@ -32,7 +32,6 @@ pub use read::{Contribution, Trace};
 pub use shared::config::Config;
 pub use shared::memory_split::Fit;
 pub use shared::receipts::{NoteNews, Receipts};
-pub use slow_reads::SLOW_READ;
 pub use state::layer_report::{LayerList, LayerReport};
 pub use state::reader::Progress;
 pub use state::traffic::Traffic;

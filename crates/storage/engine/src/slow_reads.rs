@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::tenant::Tenant;
 
 /// A sound disk answers far sooner, and the object store seldom does.
-pub const SLOW_READ: Duration = Duration::from_millis(10);
+const SLOW_READ: Duration = Duration::from_millis(10);
 /// They take 1,280 bytes.
 const MOST_SLOW_READS: usize = 32;
 
@@ -20,7 +20,7 @@ const MOST_SLOW_READS: usize = 32;
 pub type Asked = (Lsn, Option<PageNo>, usize);
 
 impl Tenant {
-    /// Logs one wait of a read, if it was [slow](SLOW_READ).
+    /// Logs one wait of a read, if it took 10 ms or more.
     pub fn note_wait(
         &self,
         (lsn, first_page, pages): Asked,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 use tidewell_auth::Subject;
-use tidewell_engine::{Progress, SLOW_READ, Tenant, UnfinishedRead};
+use tidewell_engine::{Progress, Tenant, UnfinishedRead};
 use tidewell_protocol::http::WaitedFor;
 use tidewell_protocol::wire::{Flush, Marks, Operation, Pages, Response, Target};
 use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
@@ -82,12 +82,9 @@ impl Read {
         Ok(self)
     }
 
-    /// Tells its tenant's log of slow reads that it has left the queue, perhaps with an `error`.
-    pub fn note_queueing(&self, server: &Server, now: Instant, error: Option<&Error>) {
-        if now >= self.arrived + SLOW_READ
-            && !self.was_early
-            && let Ok(Some(tenant)) = self.tenant_if_ready(server)
-        {
+    /// Tells its `tenant`'s log of slow reads that it has left the queue, perhaps with an `error`.
+    pub fn note_queueing(&self, tenant: &Tenant, now: Instant, error: Option<&Error>) {
+        if !self.was_early {
             tenant.note_wait(self.asked(), WaitedFor::Processor, now - self.arrived, error);
         }
     }

@@ -263,7 +263,7 @@ impl Requests {
             was_early: false,
         };
         if self.runs_arrivals_at_once() {
-            return self.run(id, read);
+            return self.run(id, read, now);
         }
         self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
         tracing::trace!(target: "overload", "queueing a read");
@@ -282,34 +282,34 @@ impl Requests {
 
     fn run_or_expire(&mut self, next: Next<QueuedRead>, now: Instant) {
         let (id, ran) = match next {
-            Next::Run((id, read, _)) => {
-                read.note_queueing(&self.server, now, None);
-                (id, self.run(id, read))
-            }
+            Next::Run((id, read, _)) => (id, self.run(id, read, now)),
             Next::Expired((id, read, _)) => {
                 self.steps.spend_since(Instant::now());
                 self.server.admission.expired_reads.inc();
                 let error = Error::overloaded("the read's deadline passed while it was queued");
-                read.note_queueing(&self.server, now, Some(&error));
+                if let Ok(Some(tenant)) = read.tenant_if_ready(&self.server) {
+                    read.note_queueing(&tenant, now, Some(&error));
+                }
                 (id, Err(error))
             }
         };
         self.refuse_on_error(id, ran);
     }
 
-    fn run(&mut self, id: u64, read: Read) -> Result<(), Error> {
+    fn run(&mut self, id: u64, read: Read, now: Instant) -> Result<(), Error> {
         let began = Instant::now();
-        let started = self.start_read(id, read);
+        let started = self.start_read(id, read, now);
         self.steps.spend_since(began);
         started
     }
 
     /// Answers a read at once if it can. One that would have to wait and has no room or no time for
     /// that is refused before it has asked anything of the disk or the store.
-    fn start_read(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
+    fn start_read(&mut self, id: u64, mut read: Read, now: Instant) -> Result<(), Error> {
         let Some(tenant) = read.tenant_if_ready(&self.server)? else {
             return self.wait_until_ready(id, read);
         };
+        read.note_queueing(&tenant, now, None);
         let name = &read.target.tenant;
         let patience = (read.wait_until - read.arrived).max(SHORTEST_QUEUE_DEADLINE);
         let may_miss = tenant.can_serve_miss(patience)
