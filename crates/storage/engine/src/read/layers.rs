@@ -99,7 +99,7 @@ impl<'a> LayerRead<'a> {
         (page, lsn): (PageNo, Lsn),
         slice: &'a TimeSlice,
     ) {
-        if lsn > view.flushed() {
+        if !view.has_flushed(lsn) {
             return;
         }
         let mut read = LayerRead::new(context, (page, lsn), slice, false);
@@ -121,7 +121,7 @@ impl<'a> LayerRead<'a> {
 
     pub async fn locate(&mut self, view: &'a View) -> Result<(), Error> {
         let (page, lsn, slice) = (self.page, self.lsn, self.slice);
-        assert!(lsn <= view.flushed(), "the layers have only what has been flushed");
+        assert!(view.has_flushed(lsn), "the layers have only what has been flushed");
         let turn = match &slice.deep_turns {
             Some(turns) => Box::pin(deep::take_turn(turns, view, page, lsn)).await,
             None => None,

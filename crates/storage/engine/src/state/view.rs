@@ -126,6 +126,11 @@ impl View {
         self.unsaved.iter().map_while(Unsaved::stratum).last().map_or(self.durable, Stratum::end)
     }
 
+    /// Whether that is at least `lsn`. For a durable position it looks at no memtable, which would be cold.
+    pub fn has_flushed(&self, lsn: Lsn) -> bool {
+        lsn <= self.durable || lsn <= self.flushed()
+    }
+
     /// Where `page` as of `lsn`, which must be [flushed](View::flushed), may have versions: newest
     /// first, down to the first image.
     pub fn sources(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = Source<'_>> + Send {
