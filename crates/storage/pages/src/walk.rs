@@ -99,6 +99,10 @@ impl Entry {
             }
         };
         let Some(first) = first else { return Ok(Walk::Lacks(self.span(0).start)) };
+        // A read has prefetched only the newest span.
+        if from == Cursor::Base && first + 1 < self.len() {
+            self.span(first).base.as_ref().inspect(|base| prefetch_memory(&base.0[..]));
+        }
         let (mut shown_bytes, mut reached) = (0, Lsn(0));
         for index in first..=last {
             let span = self.span(index);
