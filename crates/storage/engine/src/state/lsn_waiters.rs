@@ -41,12 +41,11 @@ impl LsnWaiters {
         lsn.0 <= self.lsn.load(Ordering::Acquire)
     }
 
-    pub fn raise(&self, lsn: Lsn) {
+    /// The reads that this lets in are woken when the result is dropped.
+    pub fn raise(&self, lsn: Lsn) -> impl Sized + use<> {
         let mut waiting = self.waiting.lock();
         self.lsn.store(lsn.0, Ordering::Release);
-        let let_in: Vec<_> = waiting.reads.extract_if(..=(lsn, u64::MAX), |_, _| true).collect();
-        drop(waiting);
-        drop(let_in);
+        Vec::from_iter(waiting.reads.extract_if(..=(lsn, u64::MAX), |_, _| true))
     }
 
     pub async fn wait_for(&self, lsn: Lsn) {
@@ -77,7 +76,9 @@ mod tests {
         let mut reads = [5, 7, 7, 8].map(|lsn| Box::pin(lsn_waiters.wait_for(Lsn(lsn)).fuse()));
         let mut newly_in = || reads.each_mut().map(|read| read.now_or_never().is_some());
         assert_eq!(newly_in(), [true, false, false, false]);
-        lsn_waiters.raise(Lsn(7));
+        let let_in = lsn_waiters.raise(Lsn(7));
+        assert_eq!(newly_in(), [false; 4]);
+        drop(let_in);
         assert_eq!(newly_in(), [false, true, true, false]);
         drop(reads);
         assert!(lsn_waiters.waiting.lock().reads.is_empty());

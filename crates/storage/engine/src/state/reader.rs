@@ -109,11 +109,14 @@ impl Reader {
     /// Lets reads in up to `ingested`, all of which the view must hold.
     pub fn publish_ingested(&self, ingested: Mark) {
         self.watermark.tick(Instant::now(), ingested.lsn);
+        // Those reads take the lock of the marks first, so they are woken outside it.
+        let mut let_in = None;
         self.progress.send_if_modified(|progress| {
             progress.ingested = ingested;
-            self.lsn_waiters.raise(ingested.lsn);
+            let_in = Some(self.lsn_waiters.raise(ingested.lsn));
             false
         });
+        drop(let_in);
     }
 
     /// Shows reads the layers of a memtable, and then lets the page table evict what those have.
