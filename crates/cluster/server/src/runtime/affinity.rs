@@ -90,11 +90,8 @@ impl AffinityPlan {
         };
         AffinityPlan {
             is_tied,
-            readers: for_reads
-                .chunks(1)
-                .map(|own| ThreadAffinity { borrowed: cores.to_vec(), ..reader(own) })
-                .collect(),
-            spare_readers: vec![spare_reader; 0],
+            readers: for_reads.chunks(1).map(reader).collect(),
+            spare_readers: vec![spare_reader; if is_tied { readers } else { 0 }],
             submitters: for_submitters.chunks(1).map(reader).collect(),
             http: vec![reader(for_reads); usable.div_ceil(4)],
             ingest: cores.rchunks(1).take(ingest).map(|it| affinity(it, 0, INGEST_TURN)).collect(),
@@ -169,7 +166,7 @@ mod tests {
     #[test]
     fn no_read_thread_on_the_cores_of_the_log_comes_before_flushes() {
         let plan = AffinityPlan::on(&Vec::from_iter(0..16), 16, true, 0);
-
+        assert_eq!(plan.spare_readers.len(), 7);
         assert!(plan.spare_readers.iter().all(|it| it.priority >= plan.background[0].priority));
     }
 
