@@ -108,16 +108,12 @@ impl ThreadAffinity {
     pub fn apply(&self) {
         let mut cores = CpuSet::new();
         self.borrowed.iter().for_each(|&core| cores.set(core));
-        borrow_cores(CpuSet::new());
+        borrow_cores(cores);
         self.cores.iter().for_each(|&core| cores.set(core));
         let _ = sched_setaffinity(None, &cores);
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: if self.borrowed.is_empty() {
-                libc::SCHED_OTHER
-            } else {
-                libc::SCHED_IDLE
-            } as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
             sched_flags: 0,
             // Only root may rise above the thread that started this one, and the call would fail whole.
             sched_nice: self.priority.max(getpriority_process(None).unwrap_or(self.priority)),
