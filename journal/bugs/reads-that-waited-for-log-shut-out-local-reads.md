@@ -48,6 +48,6 @@ Both were found by reading the code, and neither showed in those runs.
 
 - **Its caller's other reads wait for the store.** One budget serves the reads that wait for the disk and for the store. Once a caller has its share of that, which is about 700 reads of one page on a server of 500 MB,
   only its reads of pages in the page cache are admitted. Any other is refused before the server looks where its bytes are, so that a refused read asks nothing of the disk or the store.
-  A fix must find that out first, or give the reads of the store a budget of their own (`a_local_read_is_answered_although_its_callers…`).
+  A fix must find that out first, or give the reads of the store a budget of their own (`a_local_read_is_answered_although_its_callers…`). They [now have one](../admitting-misses.md#a-slow-store).
 - **Thousands of callers wait for log.** A caller that holds nothing may pass the budget by a quarter. Once about 2,000 such callers have done so on a server of 500 MB, nothing more is queued,
   and only reads that can run at once are answered. A fix must refuse some callers' only wait for log, or raise the bound on memory (`a_local_read_is_answered_although_very_many…`).
