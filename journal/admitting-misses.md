@@ -57,7 +57,8 @@ The cache has about 110 MB for 1.6 GB of pages, and one read in ten is a hit. Th
 They rise again with the load only because tenants take turns, which favours the small tenants' cheaper pages.
 
 With the changes on this page the flood was answered at 32,300 pages a second, and the same build without them answered 23,800. That spread is probably the machine's, since
-none of the changes should matter there. The first table is from a build with link-time optimisation, and these are not.
+none of the changes should matter there. The first table is from a build with link-time optimisation, and these are not. At `104d9571`, which also shares the cores, the flood was answered at 25,700.
+Offered 22,000 for the same 12 s, beside another load on the disk, that build answered 20,000.
 
 **The slow recovery is the WAL's, and is not fixed.** The reads that fail after the burst wait for the large tenants' WAL, which is 18 s late or more. Their appends are held for memory, while 214 to 256 MB of the 500 are neither
 WAL nor cache. Eviction took 0.6 of the WAL's two cores meanwhile. Of the last phase's 100,000 reads, 19,100 failed before these changes and 8,100 with them, and none in the run with link-time optimisation.
