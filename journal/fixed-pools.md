@@ -30,7 +30,7 @@ These are single runs on a calm AMD EPYC host. The soak was cut to 90 s and had 
 
 Both designs miss the bounds of `four-cores` and `flood-neighbour`.
 
-The log has since been given [eight of 16 cores](packing-appends.md#rows-need-more-of-the-cores).
+The log has since been given [eight of 16 cores](packing-appends.md#rows-need-more-of-the-cores), and the pools now [help each other](sharing-the-cores.md).
 
 ## What it costs
 

@@ -31,15 +31,22 @@ The *soak* here has 0.55 of the soak's tenants and rates. *Rows* has 0.55 of the
 Read threads had a niceness of 0 in the other rows too, except in the fixed division and beside `SCHED_IDLE`. Upkeep's cores depend on the backlog that the
 variant before it had left. Its wait is the better measure.
 
-- **Floating read threads lost** (`FLOAT`). This guest's kernel wakes a thread on a core that is already running, although its last core is idle. The soak's bound has no room for that.
+- **Floating read threads lost** (`1bf7f9f9`). This guest's kernel wakes a thread on a core that is already running, although its last core is idle. The soak's bound has no room for that.
 - **Short slices are not enough.** Under EEVDF a waking thread preempts only if it has not had more than its share, and otherwise waits for a tick of 4 ms. Upkeep therefore
   yields, in the engine's `give_way`, when it finds itself on a borrowed core. It holds no lock there.
-- **`SCHED_IDLE` lost** (`IDLE`), although it protects hits as well. It applies on every core, so ingest or any other program can starve a flush that holds memory and locks.
-  In an overload of rows, upkeep fell to 0.7 cores in it, and the undurable WAL doubled. A thread also cannot leave that class without privileges.
+- **`SCHED_IDLE` lost** (`b218505f`), although it protects hits as well. It applies on every core, so ingest or any other program can starve a flush that holds memory and locks.
+  That was seen only once: in one second of an overload, with floating read threads, upkeep fell from about 2 cores to 0.7. Without privileges a thread cannot switch in and out of that class.
 - **`SCHED_BATCH` was not run.** It only keeps a waking thread from preempting, and the delay here comes from a thread that is already running.
 
-Work that never calls `give_way`, such as an upload, does not yield. With the yields as they were built, and rows on a busier host, upkeep got 2.7 cores against
-1.55 in the fixed division. The read threads then waited 0.16 against 0.05. The p99 of that run was [the WAL's](what-the-slowest-reads-wait-for.md).
+Work that never calls `give_way`, such as an upload, does not yield. So the build was compared once more with the fixed division, which `b1e58bc1` still has. Both had the
+[other fix for reads](what-the-slowest-reads-wait-for.md), and rows had a quarter fewer reads than above.
+
+| | Seconds of each | Fixed: p99, ms | Upkeep: cores; wait | Shared: p99, ms | Upkeep: cores; wait |
+|---|--:|--:|--:|--:|--:|
+| Soak | 30 | 0.79 | 1.0; 0.5 | 0.80 | 1.1; 0.4 |
+| Rows | 18 | 1.2 | 1.6; 2.9 | 1.6 | 3.3; 0.7 |
+
+On rows, upkeep got twice the cores while it had a backlog, and that cost 0.4 ms. Borrowing only the upper half of the read cores gained nothing in the soak, at 0.82 ms.
 
 ## Leaving a core that is taken
 
@@ -54,6 +61,9 @@ This is half of `half-the-cores` on 8 cores, of which 4 each had four spinning t
 | **The spare threads have upkeep's niceness of 6, and the others 0** | 16 | 69% | 0.7 | Steady at 0.7 GB |
 | The spare threads have 9 | 8 | 70% | 0.9 | Steady |
 
+The final build, with other changes in it, ran once more with 0.65 of the tenants and rates on 12 cores, of which 6 were taken for 30 s. That is 13% less load for each core than at the full size.
+**No read failed.** The median was under 1 ms in 26 of those seconds, and the fault's p99 was 374 ms, from a few seconds that were not explained. The p99 was 2.0 ms before the fault, and 4.4 in the 15 s after it.
+
 Each thread reads its own wait from `/proc` ten times a second, while it has turns. The balancer counts the speed that a thread lacks as demand, so its usual rule
 moves the connections. Tied threads also keep their share of the busy cores, which floating ones give up.
 
@@ -67,4 +77,6 @@ A watcher that unties the threads of a busy core was not built. It would cover t
 - A server has twice as many read threads, with a ring and a submitter for each. The spare ones sleep.
 - A thread without connections is not measured. So while a core stays lost, a connection tries it again every few seconds, and is late for up to 0.2 s.
 - Time that a hypervisor withholds is no wait in a run queue, so nothing moves for it.
+- Floods were compared only roughly, with other changes in the build. In one pair of `flood-neighbour`, the calm tenants' p99 was 51 ms before and 163 after beside a flood of hits, where the
+  load tool was probably short of cores. It was lower afterwards beside the other two floods.
 - On 8 cores, reads went on failing for 10 s after the fault, while the four read cores were full with 40,000 misses a second.
