@@ -62,7 +62,7 @@ This is half of `half-the-cores` on 8 cores, of which 4 each had four spinning t
 | The spare threads have 9 | 8 | 70% | 0.9 | Steady |
 
 The final build, with other changes in it, ran once more with 0.65 of the tenants and rates on 12 cores, of which 6 were taken for 30 s. That is 13% less load for each core than at the full size.
-**No read failed.** The median was under 1 ms in 26 of those seconds, and the fault's p99 was 374 ms, from a few seconds that were not explained. The p99 was 2.0 ms before the fault, and 4.4 in the 15 s after it.
+**No read failed.** The median was under 1 ms in 25 of those seconds, and the fault's p99 was 374 ms, from a few seconds that were not explained. The p99 was 2.0 ms before the fault, and 4.4 in the 15 s after it.
 
 Each thread reads its own wait from `/proc` ten times a second, while it has turns. The balancer counts the speed that a thread lacks as demand, so its usual rule
 moves the connections. Tied threads also keep their share of the busy cores, which floating ones give up.
