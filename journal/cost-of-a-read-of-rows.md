@@ -13,7 +13,7 @@ cores in the runs of workloads, and that was not recorded in the closed loops. N
 
 The load tool cannot saturate a server on this machine. It fell behind first, and its late reads then became reads of history. So
 two or three clusters of different builds were loaded side by side on the same cores, with a tenth of the tenants of `real-steady` and
-25 s of WAL. A client in C then read from each in turn, on one connection, for 0.1 s at a time. It kept 64 reads open to saturate
+25 s of WAL. A client in C then read from each in turn, on one connection, for 0.1 or 0.4 s at a time. It kept 64 reads open to saturate
 one thread, or 2 to make small rounds. A ratio is the median over pairs of neighbouring bursts, of the read threads' time for each read.
 At most 1.3% of those reads missed.
 
@@ -95,6 +95,9 @@ These builds are of `ed4fb125`, and each is compared with thin LTO and 16 units 
 
 **Fat LTO would save about half a core of the whole server, and is not the default.** Its link took 12 minutes on one core of the busy machine, and every
 `cargo run --release` after an edit would pay that. `Cargo.toml` says how to turn it on.
+
+Thin LTO with one unit gave 0.80 and 0.87 in 80 pairs, and 0.99 for ingest. **That comparison of reads is void.** Its answers had 6,035 bytes and the
+other cluster's 6,574, so the two held different pages, and it probably had fewer to build. In every other comparison the sizes agreed to 0.3%. It was not repeated.
 
 The huge pages came from a preloaded library that remapped the code. That needs unsafe code and 51 MB, and hides the functions' names from `perf`. Its
 gain was not shown, so it was not built into the program.
