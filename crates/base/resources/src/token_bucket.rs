@@ -22,6 +22,11 @@ impl TokenBucket {
         self.full_at = Some(self.full_at.map_or(now, |full_at| full_at.max(now)) + cost);
     }
 
+    /// Returns tokens that were [taken](Self::take) and not used.
+    pub fn give_back(&mut self, cost: Duration) {
+        self.full_at = self.full_at.and_then(|full_at| full_at.checked_sub(cost));
+    }
+
     /// Whether it is as good as new.
     pub fn is_full(&self, now: Instant) -> bool {
         self.full_at <= Some(now)

@@ -13,8 +13,8 @@ use tidewell_layer::{Layer, Namespace, Stratum};
 use tidewell_pages::{Cursor, prefetch_pages};
 use tidewell_protocol::http::WaitedFor;
 use tidewell_types::{
-    Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
-    TokenRule,
+    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings,
+    ThrottleCause, TokenRule,
 };
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
@@ -272,12 +272,12 @@ impl Tenant {
         let view = attachment.reader.view.load();
         self.check_readable(&view, lsn)?;
         self.check_read_rate(&view, pages.len())?;
-        attachment.reader.traffic.record_reads(pages.len());
         attachment.reader.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let (slice, mut missing) = (TimeSlice::of_request(), SmallVec::new());
         let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);
         if missing.is_empty() && tried == pages.len() && !attachment.context.config.verifies_reads {
+            attachment.reader.traffic.record_reads(pages.len());
             return Ok(None);
         }
         let records = slice.records();
@@ -327,6 +327,12 @@ impl Tenant {
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
         let outcome = self.wait_for_storage(slice, wait.max(STORAGE_WAIT), pin!(read)).await;
+        // A read that was not admitted to the store will be sent again, and must count only then.
+        if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            self.0.reader.traffic.record_reads(pages.len());
+        } else if let Some(limit) = view.index_load.limits.reads_per_second {
+            self.0.read_rate.refund(pages.len() as u64, limit);
+        }
         let waited_for = match outcome {
             Err(_) => WaitedFor::Storage,
             Ok(()) if missing.is_empty() => WaitedFor::Processor,

@@ -31,6 +31,11 @@ impl RateLimiter {
         delay.is_zero().then(|| bucket.take(cost(amount, per_second), now)).ok_or(delay)
     }
 
+    /// Undoes a charge.
+    pub fn refund(&self, amount: u64, per_second: NonZeroU64) {
+        self.0.lock().give_back(cost(amount, per_second));
+    }
+
     /// Lets a higher limit pay the debt off sooner. A lower one leaves the wait as it is, or a second's
     /// burst under the old limit could stop the tenant for days.
     pub fn change_limit(&self, before: Option<NonZeroU64>, after: Option<NonZeroU64>) {

@@ -1,10 +1,11 @@
 //! A read that may not wait for the store is refused before it waits for anything that the store holds up.
 
+use std::num::NonZeroU64;
 use std::pin::pin;
 
 use tidewell_cache::StoreAdmission;
 use tidewell_engine::Tenant;
-use tidewell_types::{Error, ErrorCode, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Error, ErrorCode, Lsn, PAGE_BYTES, PageNo, TenantLimits, TenantSettings};
 use tokio::time::timeout;
 
 use crate::checked::{Checked, refusal};
@@ -68,5 +69,26 @@ fn a_read_is_refused_before_it_fetches_a_table_or_a_block_or_waits_for_the_memor
         let mut borrower = pin!(checked.try_check(PageNo(100), checked.tip()));
         assert!(timeout(SECOND / 10, &mut borrower).await.is_err());
         assert_refused(150).await;
+    });
+}
+
+#[test]
+fn a_refused_read_counts_neither_as_usage_nor_against_the_tenants_rate() {
+    simulate(async {
+        let (_server, checked) = deep_tenant(Setup::manual().without_disk()).await;
+        let limits = TenantLimits { reads_per_second: NonZeroU64::new(5), ..Default::default() };
+        let settings = TenantSettings { limits, ..Default::default() };
+        checked.tenant.configure(settings, None).await.unwrap();
+        let counted = async || {
+            let usage = checked.tenant.usage().await.unwrap();
+            usage.saved.reads + usage.unsaved.reads
+        };
+        let before = counted().await;
+        for _ in 0..50 {
+            let read = read_without_the_store(&checked.tenant, PageNo(0), checked.tip()).await;
+            assert_eq!(refusal(read), ErrorCode::Overloaded);
+        }
+        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+        assert_eq!(counted().await, before + 1);
     });
 }
