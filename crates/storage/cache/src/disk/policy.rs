@@ -20,9 +20,6 @@ use crate::extent::{EXTENT_BYTES, SMALL_BYTES, footprint};
 
 /// A request costs about as much time as transferring this much.
 const REQUEST_WORTH_BYTES: u64 = 2 << 20;
-/// It costs the processor about as much as downloading this much and writing it to the disk. That is what
-/// counts while the disk is in demand, or a few late reads would bring back all that was written around it.
-const REQUEST_WORK_BYTES: u64 = 128 << 10;
 /// A read continues a scan if it is a little ahead of one of this many before it.
 const RECENT_READS: usize = 8;
 /// "A little" is this part of the extent, so that chance does it as seldom in any size.
@@ -179,12 +176,10 @@ impl DownloadCredit {
         self.visits = self.visits.saturating_add((pattern == Pattern::Visit).into());
     }
 
-    pub fn pays_for(&self, bytes: u64, is_disk_in_demand: bool) -> bool {
+    pub fn pays_for(&self, bytes: u64) -> bool {
         // A small extent is fetched in place of the first request, and any other beside it.
-        let is_small = bytes <= SMALL_BYTES;
-        let worth_bytes =
-            if is_disk_in_demand && !is_small { REQUEST_WORK_BYTES } else { REQUEST_WORTH_BYTES };
-        u64::from(self.requests) * worth_bytes >= bytes && (is_small || self.requests > 2)
+        let enough = u64::from(self.requests) * REQUEST_WORTH_BYTES >= bytes;
+        enough && (bytes <= SMALL_BYTES || self.requests > 2)
     }
 
     /// Whether it ran up several times within the time for which `other` has lain unread. If not,

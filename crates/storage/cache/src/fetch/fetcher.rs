@@ -283,9 +283,8 @@ impl Fetcher {
         let small = (extent.bytes() <= SMALL_BYTES).then(|| take(&self.small_buffers)).flatten();
         let Some(buffer) = small.or_else(|| take(&self.buffers)) else { return };
         let is_wanted = self.disk_cache.takes_writes() && !self.stampedes.is_spoilt(layer.id);
-        let is_in_demand = self.disk_cache.queue.is_in_demand();
         let mut extent_table = self.disk_cache.extent_table();
-        let admitted = is_wanted && extent_table.deserves_download(extent, is_in_demand);
+        let admitted = is_wanted && extent_table.deserves_download(extent);
         if !admitted && extent.bytes() > TINY_BYTES {
             return;
         }

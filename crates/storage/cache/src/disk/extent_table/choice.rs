@@ -12,9 +12,9 @@ const SAMPLE: usize = 32;
 
 impl<A: Clone> ExtentTable<A> {
     /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
-    pub fn deserves_download(&mut self, extent: &Extent, is_disk_in_demand: bool) -> bool {
+    pub fn deserves_download(&mut self, extent: &Extent) -> bool {
         let (key, bytes, now) = (extent.key, extent.bytes(), self.now);
-        self.ghosts.get(&key).is_some_and(|ghost| ghost.credit.pays_for(bytes, is_disk_in_demand))
+        self.ghosts.get(&key).is_some_and(|ghost| ghost.credit.pays_for(bytes))
             && self.admits(bytes, |extent_table, other, other_bytes| {
                 let RemoteExtent { heat, credit } = &mut extent_table.ghosts[&key];
                 heat.outweighs(now, bytes, other, other_bytes) || credit.outpaces(now, other)

@@ -55,7 +55,7 @@ impl Cache {
             return;
         }
         tally.misses += 1;
-        if self.extent_table.deserves_download(&extent, false) {
+        if self.extent_table.deserves_download(&extent) {
             tally.downloads += 1;
             assert!(self.extent_table.begin_fetch(&extent, ()));
             self.extent_table.hold(file.key, Bytes::new());
@@ -207,18 +207,4 @@ fn a_set_that_is_read_slowly_still_replaces_one_that_is_not_read_at_all() {
         }
         assert!(slow.missed() < 0.05 && hot.misses == 0, "{bytes}: {slow:?}, {hot:?}");
     }
-}
-
-#[test]
-fn a_few_reads_pay_for_a_download_only_while_the_disk_is_not_in_demand() {
-    let reads_until_download = |bytes, is_disk_in_demand| {
-        let mut extent_table = ExtentTable::<()>::new(ROOM * footprint(bytes), 4096, 1);
-        let extent = Extent { key: file(0, bytes).key, range: 0..bytes };
-        (1..100).find(|_| {
-            extent_table.record_read(&extent, 0);
-            extent_table.deserves_download(&extent, is_disk_in_demand)
-        })
-    };
-    assert_eq!([false, true].map(|it| reads_until_download(8 << 20, it)), [Some(4), Some(64)]);
-    assert_eq!([false, true].map(|it| reads_until_download(1 << 20, it)), [Some(1), Some(1)]);
 }
