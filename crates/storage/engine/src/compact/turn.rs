@@ -210,14 +210,12 @@ impl<'a> Turn<'a> {
 
     /// Lets other tasks have the thread. While every turn for flushes is taken, a job of the server's own
     /// also queues behind the flushes that wait: late images cost misses, but late flushes stop the WAL.
-    /// Once compaction is late it goes on, so that the WAL is slowed before its tails have evicted the bases.
-    /// It also goes on while budgets are cut, since the flushes may then be waiting for its memory.
+    /// It goes on while budgets are cut, since the flushes may then be waiting for its memory.
     pub async fn give_way(&self) {
         let context = &self.attachment.context;
         context.give_way().await;
         if self.requester == Requester::Server
             && context.flush_turns.available_permits() == 0
-            && !context.debt().is_late()
             && PROCESS_MEMORY.cut_percent() == 0
         {
             let paused_at = Instant::now();

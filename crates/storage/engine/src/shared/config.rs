@@ -121,13 +121,6 @@ impl Config {
         self.max_undurable_bytes / 2
     }
 
-    /// The most memory for memtables that wait for a core. That is about two seconds of flushes, and enough
-    /// for one tenant to fill a layer while two are flushed. More would evict the cache, and less would keep
-    /// the busiest tenant from catching up: see `journal/pacing-by-flushes.md`.
-    pub(crate) fn flush_backlog_bytes(&self) -> u64 {
-        (self.open_memory_target() / 2).max(self.layer_bytes.saturating_mul(6))
-    }
-
     /// The memory that cuts may add to one open layer. A record of 13 bytes can cause a cut of 8 KB,
     /// so without this bound one append could take all the log's memory. Merges make the other cuts.
     pub(crate) fn most_cut_bytes(&self) -> u64 {

@@ -52,8 +52,6 @@ pub struct Context {
 
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
-    /// The part of that whose flushes lack nothing but the processor's time.
-    pub flush_backlog: Meter,
     /// Memory in the parts that are being [written through](crate::write::write_through).
     pub write_through_memory: Pool<TenantName>,
     /// Memory that appends have been admitted for, and have yet to take.
@@ -127,7 +125,6 @@ impl Context {
             revocations: RevocationCache::default(),
             check_window: CheckWindow::default(),
             layer_memory: Meter::default(),
-            flush_backlog: Meter::default(),
             write_through_memory: Pool::new(config.write_through_memory_bytes),
             reserved_memory: Meter::default(),
             retained_memory: Meter::default(),

@@ -35,8 +35,6 @@ pub struct Writer {
     pub undurable: Meter,
     /// This tenant's share of the server's bookkeeping for that log.
     pub bookkeeping: Meter,
-    /// This tenant's share of the server's flush backlog.
-    pub flush_backlog: Meter,
     pub lag: Lag,
     pub committer: tokio::sync::Mutex<Committer>,
     /// Changes of strata that the next commit takes along.
@@ -92,7 +90,6 @@ impl Writer {
             appending: Arc::default(),
             undurable: Meter::default(),
             bookkeeping: Meter::default(),
-            flush_backlog: Meter::default(),
             lag: Lag::default(),
             deferred_edit: Mutex::default(),
             successor: Mutex::default(),

@@ -9,10 +9,6 @@
 //! and four together at 80%. Log cannot be taken back in an outage of the store, so the last eighth is
 //! kept for modest tenants. A tenant that holds a ten-thousandth of the budget writes until 99% is used.
 //!
-//! Memtables that wait for a core are a third and smaller budget, so the log is admitted only as fast
-//! as it is flushed. The backlog then stays at the writers, which hold that log anyway, and the cache
-//! keeps its pages. A tenant that has no such memtable is never slowed by it.
-//!
 //! A tenant's [depth](crate::compact::depth) is its own, and only that tenant is slowed by it. The server's
 //! [`Debt`] slows the tenants that have been asked for images, since they have most of it. It holds none.
 
@@ -44,7 +40,6 @@ pub struct Share {
 pub struct WritePressure {
     pub undurable: Share,
     pub memory: Share,
-    pub flush_backlog: Share,
     pub depth: usize,
     /// The server's, if this tenant is among its causes.
     pub debt: Debt,
@@ -74,12 +69,6 @@ impl WritePressure {
         let log_bytes = used_bytes.saturating_sub(context.bookkeeping.bytes());
         let own_bytes = (part * log_bytes as f64) as u64 + attachment.writer.bookkeeping.bytes();
         let memory = Share { own_bytes, used_bytes, limit_bytes };
-        let limit_bytes = context.config.flush_backlog_bytes();
-        let used_bytes = context.flush_backlog.bytes().min(limit_bytes);
-        // No tenant is slowed below a third of the budget, so its own meter can stay out of the CPU's cache.
-        let is_filling = used_bytes > limit_bytes / 3;
-        let own_bytes = if is_filling { attachment.writer.flush_backlog.bytes() } else { 0 };
-        let flush_backlog = Share { own_bytes, used_bytes, limit_bytes };
         let depth = depth_against_ingest(attachment);
         let debt =
             if attachment.wants_images.load(Relaxed) { context.debt() } else { Debt::default() };
@@ -88,7 +77,6 @@ impl WritePressure {
         WritePressure {
             undurable,
             memory,
-            flush_backlog,
             depth,
             debt,
             layer_bytes: context.config.layer_bytes,
@@ -118,14 +106,12 @@ impl Decision {
 
 /// The size of an append only sets its delay. [Admission](crate::write::admission) finds room for it.
 pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
-    let WritePressure { undurable, memory, flush_backlog, depth, debt, layer_bytes, is_index_full } =
-        *pressure;
+    let WritePressure { undurable, memory, depth, debt, layer_bytes, is_index_full } = *pressure;
     if is_index_full {
         return Decision::Hold(ThrottleCause::IndexMemory);
     }
     by_share(undurable, append_bytes, ThrottleCause::UndurableLog)
         .max(by_share(memory, append_bytes, ThrottleCause::LogMemory))
-        .max(by_share(flush_backlog, append_bytes, ThrottleCause::LogMemory))
         .max(by_compaction(depth, debt, append_bytes as f64 / layer_bytes as f64))
 }
 
@@ -182,7 +168,6 @@ mod tests {
         WritePressure {
             undurable: Share { own_bytes, used_bytes, limit_bytes: LIMIT },
             memory: Share { limit_bytes: LIMIT, ..Share::default() },
-            flush_backlog: Share { limit_bytes: LIMIT, ..Share::default() },
             depth,
             debt: Debt::default(),
             layer_bytes: 64_000_000,

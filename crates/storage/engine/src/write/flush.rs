@@ -166,8 +166,6 @@ async fn flush(
     // A cut that is made from here on may come too late for the stratum.
     let is_uncut = cuts.await.is_err();
     let Written { stratum, waiting, copies, .. } = {
-        let meters = [&context.flush_backlog, &attachment.writer.flush_backlog];
-        let _backlog = meters.map(|meter| meter.charge(layer.memory_bytes()));
         let _turn = context.flush_turns.acquire().await;
         let is_local = !attachment.writes_flush_around(undurable[0].bytes(), end);
         Box::pin(write(&attachment, &layer, tally, end, Destination::Pinned { is_local })).await?

@@ -1,11 +1,9 @@
 //! Falling behind makes no work dearer, and back-pressure reaches only the tenants that cause it.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_types::{ErrorCode, Lsn, TenantSettings, ThrottleCause};
-use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT};
@@ -222,42 +220,5 @@ fn through_an_outage_only_the_bulk_writers_are_held_and_their_status_says_why() 
         }
         settle().await;
         assert_eq!(server.host.usage().throttled, []);
-    });
-}
-
-#[test]
-fn writers_that_outrun_the_flushes_keep_their_backlog_and_a_modest_one_is_not_held() {
-    simulate(async {
-        const MIB: u64 = 1 << 20;
-        let server = Server::new(Setup::manual().without_disk().layers_of(MIB).with(|config| {
-            (config.memtable_memory_bytes, config.concurrent_flushes) = (48 * MIB, 1);
-        }));
-        let create = async |name: String| Checked::create(&server, &name).await;
-        let mut bulk = join_all((0..4).map(|number| create(format!("bulk{number}")))).await;
-        let mut modest = create("modest".into()).await;
-        let most_unflushed = Cell::new(0);
-        let bulk_writes = join_all(bulk.iter_mut().map(async |checked| {
-            for _ in 0..40 {
-                checked.fill(0..64).await;
-                let layers = server.metric("ingested_bytes_total") / MIB;
-                let unflushed = layers.saturating_sub(server.metric("flushes_total"));
-                most_unflushed.set(unflushed.max(most_unflushed.get()));
-                yield_now().await;
-            }
-        }));
-        let modest_writes = async {
-            while server.metric("ingested_bytes_total") < 80 * MIB {
-                let entries = modest.deltas(0..2);
-                modest.try_append(entries, Duration::ZERO).await.unwrap();
-                assert_eq!(modest.tenant.throttled_by(), None);
-                sleep(Duration::from_millis(1)).await;
-            }
-        };
-        tokio::join!(bulk_writes, modest_writes);
-        assert!(server.metric("appends_throttled_by_log_memory_total") > 0);
-        assert!(most_unflushed.get() <= 16, "{} layers waited", most_unflushed.get());
-        for checked in bulk.iter().chain([&modest]) {
-            checked.check_at(checked.tip()).await;
-        }
     });
 }

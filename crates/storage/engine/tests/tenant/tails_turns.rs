@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use tidewell_index::testing::Logged;
 use tidewell_layer::StratumKind;
-use tidewell_resources::Debt;
 use tidewell_types::{Lsn, TenantSettings};
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -162,8 +161,8 @@ fn images_come_from_memory_although_the_table_has_moved_on_to_a_flush_that_is_no
     });
 }
 
-/// How many records an image job applies while a flush has the only turn, and how many in all.
-fn work_of_a_job_beside_a_flush(debt: Debt) -> (u64, u64) {
+#[test]
+fn an_image_job_pauses_while_flushes_have_all_their_turns() {
     simulate(async {
         let setup = Setup::manual().without_disk().with(|config| config.concurrent_flushes = 1);
         let server = Server::new(setup);
@@ -175,7 +174,6 @@ fn work_of_a_job_beside_a_flush(debt: Debt) -> (u64, u64) {
         let count_during_flush = async {
             server.host.pause_compaction(false);
             while server.metric("flushes_total") == flushes {
-                server.cache.debt().set(debt);
                 yield_now().await;
             }
             server.redo.calls() - began
@@ -183,18 +181,7 @@ fn work_of_a_job_beside_a_flush(debt: Debt) -> (u64, u64) {
         let (_, during_flush) = tokio::join!(busy.flush(), count_during_flush);
         settle().await;
         assert_eq!(depth(&due), 0);
-        (during_flush, server.redo.calls() - began)
-    })
-}
-
-#[test]
-fn an_image_job_pauses_while_flushes_have_all_their_turns() {
-    let (during_flush, in_all) = work_of_a_job_beside_a_flush(Debt::default());
-    assert!(during_flush < in_all / 4, "{during_flush} of {in_all}");
-}
-
-#[test]
-fn it_goes_on_beside_them_once_compaction_is_late() {
-    let (during_flush, in_all) = work_of_a_job_beside_a_flush(Debt::SLOWING);
-    assert!(during_flush > in_all / 2, "{during_flush} of {in_all}");
+        let in_all = server.redo.calls() - began;
+        assert!(during_flush < in_all / 4, "{during_flush} of {in_all}");
+    });
 }
