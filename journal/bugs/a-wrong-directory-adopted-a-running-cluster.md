@@ -25,7 +25,7 @@ record of eras shows an adoption. The attach of a planned move skips the label: 
 The adoption had two more holes of this kind. It did not fence a damaged head, "since no server commits to such a name", but a forced restore does. And a forced
 attach could jump to a generation inside the era that the adoption had already chosen. The adoption now fences that head, and in the second case fails and must be repeated.
 
-The model `adoption` checks the rule in 94,305 states, and catches five ways to break it.
+The model `adoption` checks the rule in 94,305 states, and catches six ways to break it.
 
 | Other option | Why it lost |
 |---|---|
@@ -55,6 +55,33 @@ others shared at a load of over 50, so the times show only that the cost is belo
 
 The counts are medians.
 
+## What a second test found
+
+An independent test of this fix, by a model, found two bugs.
+
+### A lost label stopped an adopted cluster
+
+The fix caused this one. If a cluster had come from an adoption and its newest label was deleted, each server exited at its next attach, and said that the bucket had been adopted.
+The adoption's claim stays directly below the label that it wrote, and a server took any claim for a new one.
+
+A claim now counts only if its floor is above the first generation of the server's era. An era begins at its claim's floor or above, also in version 0.2.0, and a later claim's floor
+is above that beginning. Comparing the eras instead would have needed a second rule, since the claim of a backup lists none.
+
+The tests are `the_claim_from_which_a_cluster_came_does_not_stop_it_but_the_next_one_does` and `testing/regressions/lost_label_stops_an_adopted_cluster.py`.
+
+### The owner of an unreadable head was not fenced
+
+This one was old. If a tenant's newest index was damaged, its former cluster reported a commit after the adoption had ended. The adoption assumed that only a forced
+attachment commits on a corrupt name, but an owner that attached before the damage never reads its head again.
+
+The adoption now fences an unreadable head too, with an index that is marked as damaged. It does not fence every corrupt name. After a rollback, the next number is a lost index's,
+so a fence there would stop no owner, and would take the key to which the operator may put that index back. A refusal lost because it would keep a bucket with one damaged tenant from being moved.
+
+The tests are `an_adoption_fences_an_owner_whose_head_is_damaged` and `testing/regressions/adoption_does_not_fence_a_damaged_head.py`.
+
 ## What remains
+
+If the newest index is lost, the fence takes its number, and the owner writes the one after that. Only a receipt shows the loss, and a wrong directory has none.
+`an_adoption_fences_an_owner_whose_head_is_lost` shows it, and is expected to fail.
 
 The mistake still takes the bucket from its cluster, whose owners answer reads from their old state until they try to commit. Servers of earlier versions do not read the label again.

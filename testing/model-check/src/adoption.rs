@@ -3,6 +3,7 @@
 //!
 //! There is one name, which starts unused. The former cluster attaches it, also by force, commits and
 //! hands it over, at any moment of the adoption. Its leader always finds a generation that is high enough.
+//! The claim is this adoption's. An attach passes over that of an earlier one, so the model has none.
 
 use stateright::{Model, Property};
 
@@ -20,6 +21,8 @@ pub enum Flaw {
     NamesAreListedFirst,
     /// The adoption does not fence a forced attach.
     DamagedHeadIsNotFenced,
+    /// The adoption does not fence a head that it cannot read.
+    UnreadableHeadIsNotFenced,
     /// The fence copies the name of a successor, so that the next attach passes for a planned move.
     FenceKeepsTheSuccessor,
 }
@@ -41,7 +44,7 @@ pub enum Step {
     Commit { by: usize, hands_over: bool },
     Claim,
     ListNames,
-    ReadHeadToFence,
+    ReadHeadToFence { is_readable: bool },
     CreateFence,
     ListAfterFence,
 }
@@ -131,12 +134,15 @@ impl Adoption {
         }
     }
 
-    fn adopt(&self, world: &mut World) -> Adopter {
+    fn adopt(&self, world: &mut World, is_readable: bool) -> Adopter {
         let head = world.head();
         match world.adopter {
             Adopter::Listing if world.indexes.is_empty() => Adopter::Done(0),
             Adopter::Listing => Adopter::Reading,
             Adopter::Reading if head.is_damaged && self.has(Flaw::DamagedHeadIsNotFenced) => {
+                Adopter::Done(head.commits)
+            }
+            Adopter::Reading if !is_readable && self.has(Flaw::UnreadableHeadIsNotFenced) => {
                 Adopter::Done(head.commits)
             }
             Adopter::Reading => Adopter::Fencing { next: world.indexes.len() },
@@ -179,11 +185,14 @@ impl Model for Adoption {
             Adopter::Listing if self.has(Flaw::NamesAreListedFirst) => Some(Step::ListNames),
             _ if !world.is_claimed => Some(Step::Claim),
             Adopter::Listing => Some(Step::ListNames),
-            Adopter::Reading => Some(Step::ReadHeadToFence),
+            Adopter::Reading => Some(Step::ReadHeadToFence { is_readable: true }),
             Adopter::Fencing { .. } => Some(Step::CreateFence),
             Adopter::Confirming { .. } => Some(Step::ListAfterFence),
             Adopter::Done(_) => None,
         });
+        if world.adopter == Adopter::Reading {
+            steps.push(Step::ReadHeadToFence { is_readable: false });
+        }
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -199,8 +208,11 @@ impl Model for Adoption {
                 world.attachments[by] = advanced.unwrap_or(Attachment::Ended);
             }
             Step::Claim => world.is_claimed = true,
-            Step::ListNames | Step::ReadHeadToFence | Step::CreateFence | Step::ListAfterFence => {
-                world.adopter = self.adopt(&mut world);
+            Step::ReadHeadToFence { is_readable } => {
+                world.adopter = self.adopt(&mut world, is_readable)
+            }
+            Step::ListNames | Step::CreateFence | Step::ListAfterFence => {
+                world.adopter = self.adopt(&mut world, true);
             }
         }
         Some(world)

@@ -21,6 +21,7 @@ fn every_flaw_is_caught() {
         Flaw::LabelIsReadFirst,
         Flaw::NamesAreListedFirst,
         Flaw::DamagedHeadIsNotFenced,
+        Flaw::UnreadableHeadIsNotFenced,
         Flaw::FenceKeepsTheSuccessor,
     ] {
         let path = check(Some(flaw)).discovery("safe");

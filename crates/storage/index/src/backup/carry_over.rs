@@ -69,7 +69,8 @@ fn reach_of(header: &Header) -> Generation {
 struct Base {
     /// The head, which is marked as damaged if the name is corrupt.
     root: Root,
-    /// Whether an attachment may commit the index that follows it. On a corrupt name, only a forced one does.
+    /// Whether an attachment may commit the index that follows it. On a corrupt name, that is a forced
+    /// one, or the owner of an unreadable head. Otherwise that number is a lost index's, and is left free.
     needs_fence: bool,
 }
 
@@ -79,6 +80,7 @@ async fn read_base(
     receipts: &[Receipt],
 ) -> Result<Option<Base>, BackupError> {
     let Examined { head, corruption } = Box::pin(indexes.examine(receipts)).await?;
+    let is_unreadable = head.as_ref().is_some_and(|head| head.root.is_err());
     let mut root = match head {
         Some(Head { root: Ok(root), .. }) => root,
         Some(Head { root: Err(later), .. }) if !later.is_damage() => return Err(later.into()),
@@ -90,7 +92,7 @@ async fn read_base(
     if corruption.is_some() && root.header.state != IndexState::Damaged {
         (root.header.state, root.header.is_released) = (IndexState::Damaged, false);
     }
-    Ok(Some(Base { root, needs_fence: corruption.is_none() || is_forced }))
+    Ok(Some(Base { root, needs_fence: corruption.is_none() || is_forced || is_unreadable }))
 }
 
 /// Attaches the name in the former era (rule 5), and returns its last index there. A server that was

@@ -53,7 +53,13 @@ impl LabelWatch {
                 return Ok(true);
             }
             match read_number(store, number).await?.ok_or_else(|| vanished(&listed.key))?.label {
-                Ok(label) if label.claim.is_some() => return Ok(false),
+                // A lost label uncovers the claim from which this cluster came. An era begins at its
+                // claim's floor or above, and a later claim's floor is above that era's beginning.
+                Ok(label) if label.claim.is_some() => {
+                    if label.generation_floor > store.first_generation() {
+                        return Ok(false);
+                    }
+                }
                 // A finished adoption has added an era. Other commands leave the eras as they are.
                 Ok(label) if !label.is_backup => {
                     let is_own = store.eras().0.starts_with(&label.eras.0);

@@ -161,6 +161,50 @@ async fn only_an_adoption_stops_a_running_cluster_whatever_becomes_of_its_label(
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_claim_from_which_a_cluster_came_does_not_stop_it_but_the_next_one_does() {
+    for is_backup in [false, true] {
+        let site = Site::new(1, 1).await;
+        site.back_up().await;
+        let (bucket, name) = (if is_backup { &site.vault } else { &site.live }, tenant());
+        adopt_with(&bucket.store(), LIVE, LOCKED).await.unwrap();
+        let server = Server::start(bucket).await;
+        bucket.lose(&labels_of(bucket)[0]);
+        assert!(server.commit(&name).await.is_some(), "{is_backup}");
+
+        let (process, claim) = (bucket.client(), labels_of(bucket).len() + 1);
+        let store = process.store();
+        let fence = process.hold(|it| it.kind == Kind::Put && it.key.starts_with("index/"));
+        until_caught(&fence, Box::pin(adopt_with(&store, LIVE, LOCKED))).await;
+        assert_eq!(labels_of(bucket).len(), claim);
+        assert_eq!(server.label.check(&server.store).await, Err(BucketAdopted), "{is_backup}");
+    }
+}
+
+/// Adopts the bucket after `fault` has struck the head, of which its owner knows nothing.
+async fn assert_owner_is_fenced_after(fault: impl FnOnce(&TestBucket, &str)) -> Arc<TestBucket> {
+    let Site { live, owner, .. } = Site::new(1, 1).await;
+    fault(&live, &live.head_key(&tenant()));
+    adopt_with(&live.store(), LIVE, LOCKED).await.unwrap();
+    let mut owner = owner.into_inner();
+    let committed = owner.commit(owner.plan_inline("paid".into())).await;
+    assert!(committed.is_err(), "the former owner still commits");
+    live
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adoption_fences_an_owner_whose_head_is_damaged() {
+    let bucket = assert_owner_is_fenced_after(|bucket, head| bucket.plant(head, "rotten")).await;
+    read_label(&bucket.store(), LIVE).await.unwrap();
+    assert!(lookup(&bucket.store(), &tenant(), &[]).await.unwrap().head.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the former owner still commits")]
+async fn an_adoption_fences_an_owner_whose_head_is_lost() {
+    assert_owner_is_fenced_after(TestBucket::lose).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_label_costs_an_attach_one_listing_beside_its_last() {
     let server = Server::start(&Site::new(1, 1).await.live).await;
     server.process.take_log();
