@@ -6,6 +6,7 @@ and say why. The control gives the controller's own directory, and is refused.
 
 import json
 import tempfile
+import time
 from pathlib import Path
 
 from scenario import CONTROL, LIVE, Cluster, Tenant, cluster, finish
@@ -25,20 +26,26 @@ def restart(run: Cluster) -> None:
 def check() -> tuple[bool, str]:
     with cluster() as run, tempfile.TemporaryDirectory() as empty:
         run.bucket.poll = lambda: None  # It would object to the adoption's indexes.
-        run.servers[0].may_end = lambda: not CONTROL
+        server, process = run.servers[0], run.servers[0].process
+        server.may_end = lambda: not CONTROL
         Tenant(run, "shop").fill(1)
 
         command = run.controllers[0].command
         directory = command[command.index("--dir") + 1] if CONTROL else empty
         adoption = run.cli("init", "--adopt", "--store", LIVE, "--dir", directory, check=False)
         append = ["append", "shop", "--page", 2, "--patch", "paid", "--lsn", 20, "--timeout", "10s"]
-        reported = 10 if run.cli(*append, check=CONTROL).returncode else 20
-        has_stopped = "no longer this cluster's" in Path(f"{run.servers[0].dir}.log").read_text()
+        # On a busy machine, an append may time out before it reaches the server.
+        reported, end = 10, time.monotonic() + 120
+        while reported == 10 and process.poll() is None and time.monotonic() < end:
+            reported = 10 if run.cli(*append, check=False).returncode else 20
+        status = process.poll()
+        has_said_why = "no longer this cluster's" in Path(f"{server.dir}.log").read_text()
+        expected = (1, True, 10) if adoption.returncode == 0 else (None, False, 20)
         restart(run)
         durable = run.must("GET", "tenants/shop")["durable_lsn"]
-        return durable < reported or has_stopped != (adoption.returncode == 0), (
+        return durable < reported or (status, has_said_why, reported) != expected, (
             f"the adoption exited with {adoption.returncode}, LSN {reported} was reported durable, "
-            f"the server {'stopped' if has_stopped else 'went on'}, "
+            f"the server's exit status is {status}, {'with' if has_said_why else 'without'} the reason, "
             f"and after a restart the WAL ends at {durable}"
         )
 
