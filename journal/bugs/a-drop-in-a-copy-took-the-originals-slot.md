@@ -28,7 +28,7 @@ There is one rule: a copy is either wholly detached, or its server cannot connec
   even if it cannot connect.
 - If there are prepared transactions, it rebuilds a unique index of `pg_subscription` and rolls that back. The build waits for any row
   whose fate is open, and so runs into the lock timeout. No query sees such a row.
-- If any step fails, the copy is quarantined. Its postmaster gets two defaults with which libpq refuses to connect, and whose value is the
+- If any step meets a lock, the copy is quarantined. Its postmaster gets two defaults with which libpq refuses to connect, and whose value is the
   name of the file that marks the copy. `DROP SUBSCRIPTION` then fails with that name, and with PostgreSQL's own hint.
 
 These options were considered, and none was built:
@@ -54,4 +54,34 @@ A copy's first start runs PostgreSQL once more for each database that has a subs
 transactions. Other copies pay nothing. It was not timed.
 
 The quarantine also stops `dblink`, `postgres_fdw` and a standby that is made from the copy. A connection string that sets both `service` and
-`ssl_max_protocol_version` would get through it. A prepared transaction that has only read `pg_subscription` may cause a needless one.
+`ssl_max_protocol_version` would get through it.
+
+## What a second test found
+
+An independent test of this fix, by a model, found two bugs that it had caused.
+
+### A killed recovery
+
+If the single-user process of a first start was killed, the copy came up in quarantine, and stayed there. It needed no subscription and no prepared transaction.
+The first version took every failure for a lock, provided that a second run without a query succeeded.
+
+Now only a lock timeout quarantines. The command reads its SQLSTATE in PostgreSQL's log, whose lines carry that code during these runs. Any other failure fails the start
+before the label is replaced, so the next start begins again. A database whose name has a line break had been quarantined, and would now never have started, so names are passed in hexadecimal.
+
+| Other option | Why it lost |
+|---|---|
+| Quarantine only if there are prepared transactions | A kill beside an unrelated one would still quarantine. |
+| Try once more | A second kill would, and so would any lasting failure. |
+| Go by the exit status | It is 1 after both a lock timeout and `SIGTERM`. |
+
+The cost is that a copy does not start if a database that has a subscription cannot be opened. The tests are `a_failure_that_is_no_lock_fails_the_start_of_a_copy`,
+`a_subscription_is_detached_whatever_its_database_is_called` and `testing/regressions/killed_recovery_quarantines_a_copy.py`.
+
+### A prepared read
+
+A prepared transaction that had read `pg_stat_subscription` quarantined a copy that had never had a subscription. A reader keeps a lock on the catalog's indexes, and the rebuild needs an exclusive one.
+The rebuild is now skipped if the catalog has no pages, since no row can then be in doubt. The tests are `a_prepared_read_quarantines_no_copy_without_subscriptions` and
+`testing/regressions/prepared_read_quarantines_a_copy.py`.
+
+If the catalog has pages, such a read still causes a needless quarantine, which `a_prepared_read_quarantines_no_copy_that_has_a_subscription` shows. Building a new index would not wait for readers, but
+PostgreSQL allows none on a shared catalog.

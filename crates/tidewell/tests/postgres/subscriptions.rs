@@ -5,6 +5,8 @@ use crate::shell::Site;
 
 const SLOTS: &str = "SELECT slot_name FROM pg_replication_slots ORDER BY 1";
 const TWO_PHASE: &str = "-c max_prepared_transactions=1";
+const UNCONNECTED: &str =
+    "CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false)";
 
 async fn start_publisher(rig: &Rig) -> Postgres {
     let publisher = rig.start("source -c wal_level=logical").await;
@@ -96,6 +98,58 @@ async fn another_prepared_transaction_keeps_no_restore_from_resuming_its_subscri
     restored.comes_to("TABLE orders", "tea").await;
     restored.stop().await;
     publisher.stop().await;
+}
+
+/// Runs `statements`, prepares a read of the subscriptions, and starts a restore of that state.
+async fn assert_no_quarantine_for_a_prepared_read_after(statements: &str) {
+    let (rig, server) = (Rig::new(Site::new(1).await), format!("shop {TWO_PHASE}"));
+    let shop = rig.start(&server).await;
+    shop.sql(statements).await;
+    shop.sql("BEGIN; TABLE pg_stat_subscription; PREPARE TRANSACTION 'read'").await;
+    shop.stop().await;
+    rig.shell().text("tenant restore shop --at now").await;
+    let restored = rig.start(&server).await;
+    let workers = restored.sql("SHOW max_logical_replication_workers").await;
+    restored.stop().await;
+    assert_ne!(workers, "0", "the copy is quarantined");
+}
+
+#[tokio::test]
+async fn a_prepared_read_quarantines_no_copy_without_subscriptions() {
+    assert_no_quarantine_for_a_prepared_read_after("SELECT").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the copy is quarantined")]
+async fn a_prepared_read_quarantines_no_copy_that_has_a_subscription() {
+    assert_no_quarantine_for_a_prepared_read_after(UNCONNECTED).await;
+}
+
+#[tokio::test]
+async fn a_failure_that_is_no_lock_fails_the_start_of_a_copy() {
+    let rig = Rig::new(Site::new(1).await);
+    let shop = rig.start("shop").await;
+    // PostgreSQL opens no database that lacks this file.
+    let damage = "COPY (SELECT WHERE false) TO PROGRAM 'rm base/20000/PG_VERSION'";
+    shop.sql(&format!("CREATE DATABASE lame OID 20000\n\\connect lame\n{UNCONNECTED}\n{damage}"))
+        .await;
+    shop.stop().await;
+    rig.shell().text("tenant branch shop trial").await;
+    rig.refuses("trial", "PostgreSQL has failed").await;
+}
+
+#[tokio::test]
+async fn a_subscription_is_detached_whatever_its_database_is_called() {
+    let rig = Rig::new(Site::new(1).await);
+    let shop = rig.start("shop").await;
+    let rename = "UPDATE pg_database SET datname = E'two\\nlines' WHERE datname = 'odd'";
+    shop.sql(&format!("CREATE DATABASE odd\n\\connect odd\n{UNCONNECTED}\n{rename}")).await;
+    shop.stop().await;
+    rig.shell().text("tenant restore shop --at now").await;
+    let restored = rig.start("shop").await;
+    assert_eq!(restored.sql("SELECT subslotname IS NULL FROM pg_subscription").await, "t");
+    assert_ne!(restored.sql("SHOW max_logical_replication_workers").await, "0");
+    restored.stop().await;
 }
 
 #[tokio::test]
