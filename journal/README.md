@@ -60,6 +60,7 @@ and a *kept page* is a cached one.
 - [Cheaper appends and flushes](cheaper-appends-and-flushes.md)
 - [Packing appends onto few threads](packing-appends.md)
 - [What pages of rows cost the log](cost-of-rows.md)
+- [A cheaper WAL](cheaper-wal.md): the passes over a byte, and the reference library of LZ4
 - [Prefetch hints are given in bursts](hints-in-bursts.md)
 - [An attached tenant is a reader and a writer](reader-and-writer.md)
 
@@ -77,8 +78,9 @@ and a *kept page* is a cached one.
 - [Submitting disk reads from the read thread's own core](submitting-on-the-same-core.md)
 - [Busy connections share a read thread](packing-connections.md), and [do not rest between rounds](resting-between-rounds.md)
 - [A profile-guided build](profile-guided-build.md)
-- [The cores are divided once](fixed-pools.md)
-- [What the soak's slowest reads wait for](what-the-soak-waits-for.md)
+- [The cores are divided once](fixed-pools.md), and [shared while they are idle or taken](sharing-the-cores.md)
+- [What a read of rows costs the processor](cost-of-a-read-of-rows.md)
+- [What the soak's slowest reads wait for](what-the-soak-waits-for.md), and [what a trace of them showed](what-the-slowest-reads-wait-for.md)
 - [What a flood's neighbours wait for](calm-neighbours.md)
 - [Tails are loaded after an attach](loading-tails.md)
 
@@ -106,6 +108,8 @@ and a *kept page* is a cached one.
 - [Where reads queue under overload](queues-under-overload.md)
 - [The client has a send window and a retry budget](retry-budget.md)
 - [Misses are refused before they begin](refusing-misses.md), and [one measure of debt](one-debt.md) paces compaction
+- [Reads that wait for the store have a budget of their own](admitting-misses.md)
+- [Surviving a surge on pages of rows](surviving-a-surge.md)
 - [Clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)
 - [A writer's choice of LSNs cannot erase history](writers-positions.md)

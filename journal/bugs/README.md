@@ -147,6 +147,9 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [PostgreSQL's temporary files used up the command's descriptors](temporary-files-used-up-descriptors.md)
 - [The past confirmed writes](the-past-confirmed-writes.md)
 - [PostgreSQL's undurable pages took twice their memory](undurable-pages-took-twice-their-memory.md)
+- [`DROP SUBSCRIPTION` in a copy took the original's slot](a-drop-in-a-copy-took-the-originals-slot.md)
+- [A copy does not start if a prepared transaction has locked a catalog](a-copy-fails-on-a-locked-catalog.md) (open)
+- [A mistaken start fences a busy primary that keeps no history](a-mistaken-start-fences-a-primary-without-history.md) (open)
 
 ### SQLite
 
@@ -193,6 +196,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [SQLite took an unreachable page for a damaged one](sqlite-took-an-outage-for-damage.md)
 - [The extension could undo `sqlite3_interrupt`](sqlite-undid-an-interrupt.md)
 - [Two kinds of writer waited out an outage of the store](sqlite-writers-waited-out-an-outage.md)
+- [An attached tenant keeps failing `pragma_table_info()` after a restore](an-attached-tenant-fails-table-info-after-a-restore.md) (open)
 
 ### The store's answers
 
@@ -271,6 +275,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The upgrade believed another cluster's oldest records](the-upgrade-believed-the-first-versions-records.md)
 - [A doubled slash let an adoption take a running cluster's bucket](a-doubled-slash-adopted-a-running-cluster.md)
 - [A forced restore took a tenant's settings back to the backup's](a-forced-restore-took-settings-back.md)
+- [A wrong directory let an adoption take a running cluster's bucket](a-wrong-directory-adopted-a-running-cluster.md)
 
 ### Clocks and power cuts
 
@@ -373,6 +378,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A freed buffer's call could outlive its arena](a-buffer-outlived-its-arena.md)
 - [An administrator's large answers passed the memory budget](an-administrators-answers-passed-the-memory-budget.md)
 - [The open spill segment was read without its checksum](the-open-spill-segment-had-no-check.md)
+- [A page's spilled tails had no bound](spilled-tails-had-no-bound.md)
 
 ### The local disk
 
@@ -409,6 +415,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
 - [Uploads were read back from the local disk, so a bad disk stopped durability](uploads-were-read-from-the-disk.md)
 - [Writes that waited for a slow or hung disk held every tenant's appends](writes-to-the-disk-held-appends.md)
+- [Read threads stayed on cores that others had taken](read-threads-stayed-on-busy-cores.md)
+- [Read threads slept on a bucket's lock](read-threads-slept-on-a-buckets-lock.md)
+- [Cold reads that were refused counted as usage](refused-cold-reads-were-counted.md)
+- [Two responses to an overload hurt bystanders](two-responses-to-overload-hurt-bystanders.md)
 
 ### Compaction
 

@@ -209,7 +209,7 @@ fn advise(chunks: Range<usize>, advice: Advice) {
     let _ = unsafe { madvise(with_exposed_provenance_mut(chunks.start), chunks.len(), advice) };
 }
 
-/// Linux has been able to since 6.1. Accesses to the page wait while it is copied, for about 0.3 ms.
+/// Linux has been able to since 6.1. Accesses to the page wait while it is copied, and the call can take 20 ms.
 #[expect(unsafe_code, reason = "no library wraps this advice")]
 fn collapse(page: Range<usize>) {
     #[cfg(target_env = "gnu")]
