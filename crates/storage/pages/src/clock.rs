@@ -14,7 +14,6 @@
 //! The hand evicts whatever is below a threshold, which follows a low quantile of what it sees.
 //! What lies below that quantile is in effect on probation for one revolution.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use tidewell_types::Lsn;
@@ -23,6 +22,7 @@ use crate::entry::Entry;
 use crate::pool::{Leaves, PagePool, position_in};
 use crate::prefetch::prefetch_older_spans;
 use crate::span::{Base, Span};
+use crate::sync::AtomicU64;
 
 /// The threshold settles where the hand passes one candidate for each so many bytes that it frees. That is
 /// 23 for a base, and one or two for a short tail, so freeing a megabyte always takes about as long.
