@@ -16,6 +16,10 @@ use crate::shared::context::Context;
 const NEED_WINDOW: Duration = Duration::from_secs(2);
 /// Free chunks that are kept ready for the log, as a share of the memory.
 const READY_SHARE: u64 = 128;
+/// What is evicted frees whole slabs only after a revolution of the hand, which takes about a second under
+/// load. The log grows meanwhile, so half as much as it has stays free too, up to this share of the memory.
+/// Without that, appends and flushes pause whenever the load rises: see `journal/surviving-a-surge.md`.
+const GROWTH_SHARE: u64 = 40;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
@@ -160,7 +164,8 @@ impl MemorySplit {
         now: Instant,
     ) -> u64 {
         let (aim, needed) = (self.aim_bytes, self.heap_bytes.max(unpooled_log));
-        let kept_free = aim / READY_SHARE + self.need.including(needed, now);
+        let for_growth = (pooled_log / 2).min(aim / GROWTH_SHARE);
+        let kept_free = aim / READY_SHARE + for_growth + self.need.including(needed, now);
         let least = (tables / 2 * 3).min(aim.saturating_sub(needed + pooled_log));
         aim.saturating_sub(kept_free + pooled_log).max(least).max(aim / FLOOR_SHARE)
     }
@@ -188,6 +193,16 @@ mod tests {
             assert_eq!(limit(log), alone - 2_000_000_000);
         }
         assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
+    }
+
+    #[test]
+    fn room_for_the_log_to_grow_stays_free_only_while_there_is_log() {
+        const MB: u64 = 1_000_000;
+        let config =
+            Config { shared_memory_bytes: 8000 * MB, ..Config::for_memory(9000 * MB, 2, 1) };
+        let mut split = MemorySplit::new(&config);
+        let mut used = |log| log + split.cache_limit(log * MB, 0, 0, Instant::now()) / MB;
+        assert_eq!([0, 100, 400, 4000].map(&mut used), [7937, 7887, 7737, 7737]);
     }
 
     #[test]
