@@ -8,7 +8,7 @@
 //! holder may have only a sixteenth.
 //!
 //! A read begins in the budget for the disk, and moves to that for the store when it turns out to need it.
-//! The two share their memory, and the store may have only three quarters of it. So however long the store
+//! The two share their memory, but the store has no part in the reserve. So however long the store
 //! takes, reads of the disk have room, and what their holder has waiting for the store does not count against them.
 //!
 //! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
@@ -75,7 +75,9 @@ impl WaitKind {
     fn limits(self, usual_bytes: u64) -> [u64; 2] {
         let limit_bytes = match self {
             Self::QueuedRead => usual_bytes / 4,
-            Self::StoreRead | Self::Socket => usual_bytes / 4 * 3,
+            Self::Socket => usual_bytes / 4 * 3,
+            // One caller's half must hold a stampede of 5,000 reads. Each thread can pass a bound by a request.
+            Self::StoreRead => return [usual_bytes - usual_bytes / 16; 2],
             Self::ActiveRead | Self::Log | Self::EarlyRead => usual_bytes,
         };
         [limit_bytes, limit_bytes + limit_bytes / 4]
