@@ -85,3 +85,8 @@ The rebuild is now skipped if the catalog has no pages, since no row can then be
 
 If the catalog has pages, such a read still causes a needless quarantine, which `a_prepared_read_quarantines_no_copy_that_has_a_subscription` shows. Building a new index would not wait for readers, but
 PostgreSQL allows none on a shared catalog.
+
+## What a third test found
+
+If the configuration set `client_encoding`, and a database with a subscription had a name beyond ASCII, no copy started. PostgreSQL had converted the name on its way out.
+The single-user runs now set `SQL_ASCII`. The test is `testing/regressions/client_encoding_keeps_a_copy_from_starting.py`.

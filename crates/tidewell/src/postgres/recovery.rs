@@ -17,7 +17,7 @@ use super::timeline;
 /// A database that every installation has, and that nobody changes.
 pub const ANY_DATABASE: &str = "template0";
 
-const UNATTENDED: [&str; 11] = [
+const UNATTENDED: [&str; 12] = [
     "exit_on_error=on",
     // The file system keeps the order of all writes, and nobody waits for these.
     "fsync=off",
@@ -31,6 +31,8 @@ const UNATTENDED: [&str; 11] = [
     "log_line_prefix=%m [%p] %e ",
     "log_min_messages=warning",
     "search_path=pg_catalog",
+    // Names of databases must come back as they are stored.
+    "client_encoding=SQL_ASCII",
     // A standby refuses to start after minimal WAL.
     "wal_level=replica",
 ];
