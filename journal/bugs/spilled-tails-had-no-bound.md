@@ -33,3 +33,7 @@ In one run each, the eight reads left the peak at 441 MB, and the read of the sl
 
 A page that is written and never read again costs five reads of the disk and the write of one base for every four sheddings, for as long as it
 keeps its place. We have not measured that on `large.toml`. A page whose fold is three sheddings late needs the store if its deltas were written around the disk.
+
+An independent test saw that both scripts had stopped shedding tails, once [a tenant kept all its tails or none](../surviving-a-surge.md). They now crowd one out first, and assert that tails were spilled.
+Both hold, but their reads then took 80 to 150 reads of the disk for each page, and the one on the slow disk succeeded only at its second attempt. So those pages had probably lost their places
+and came from the layers, which the paused compaction had left 100 deep. The Rust test is the better evidence for folding.

@@ -5,6 +5,7 @@ built as bytes, so that a script can make millions of changes in a moment.
 """
 
 import contextlib
+import os
 import re
 import struct
 import time
@@ -111,6 +112,17 @@ class Server:
         assert code == "ok", code
         found = re.findall(r"^tidewell_(\S+) (\S+)$", text.decode(), re.MULTILINE)
         return {name: float(value) for name, value in found}
+
+    def crowd_out_a_tail(self, tenant: Client) -> None:
+        """Pauses compaction, and patches unread pages until one loses its tail. Till then a tenant keeps them all."""
+        paused = {"paused": True}
+        assert directed_rig.http(self.run, "PUT", "/v1/compaction", paused, self.node.status_url)[0] == "ok"
+        for _ in range(100):
+            tenant.write([patch(page, 0, os.urandom(4000)) for page in range(200_000, 202_000)])
+            tenant.flush()
+            if self.metrics()["shed_tails_total"]:
+                return
+        raise AssertionError("no tail was shed")
 
     def peak_mb(self) -> int:
         status = Path(f"/proc/{self.node.process.pid}/status").read_text()

@@ -61,6 +61,8 @@ def check():
         threads = [threading.Thread(target=read_others, daemon=True) for _ in range(2)]
         [thread.start() for thread in threads]
         time.sleep(20)
+        server.crowd_out_a_tail(tenant)
+        earlier = server.metrics()
         for _ in range(COMMITS):
             shed = server.metrics()["shed_tails_total"]
             patches = {page: os.urandom(PATCH_BYTES) for page in WRITTEN}
@@ -71,6 +73,8 @@ def check():
             while server.metrics()["shed_tails_total"] < shed + 250 and time.monotonic() < until:
                 time.sleep(0.02)
         done.set()
+        spilled = server.metrics()["spilled_bytes_total"] - earlier["spilled_bytes_total"]
+        assert CONTROL or spilled > len(WRITTEN) * PATCH_BYTES * COMMITS / 4, f"{spilled} bytes were spilled"
         [thread.join() for thread in threads]
         time.sleep(6)
 
