@@ -35,7 +35,7 @@ Throttling alone did not fill the budget at this rate, since a throttled GET fai
 - A read that is refused for the store has already searched the block indexes, and may have read some blocks. In the storm the read threads are full, and that work may be why
   more warm reads failed. Tenants take equal turns there, and not equal time, so the dear reads of cold tenants win.
 - At first the store had three quarters of the budget, so one caller had three eighths where it had had half. The test of 5,000 readers of one layer then had reads refused.
-  The store now has fifteen sixteenths and no reserve, which leaves the disk as much as before. With the smaller share, on six cores and with a third of its other reads,
+  The store now has the whole budget and no reserve, which leaves the disk a fifth. That test needs 98% of a caller's half. With the smaller share, on six cores and with a third of its other reads,
   `stampede.toml` had no retry either way. Its 5,000 reads were served in 0.44, 0.43 and 0.56 s before, and in 0.65, 0.45 and 0.44 s after, run in turns.
 
 ### What was not built

@@ -77,7 +77,7 @@ impl WaitKind {
             Self::QueuedRead => usual_bytes / 4,
             Self::Socket => usual_bytes / 4 * 3,
             // One caller's half must hold a stampede of 5,000 reads. Each thread can pass a bound by a request.
-            Self::StoreRead => return [usual_bytes - usual_bytes / 16; 2],
+            Self::StoreRead => return [usual_bytes, usual_bytes - usual_bytes / 64],
             Self::ActiveRead | Self::Log | Self::EarlyRead => usual_bytes,
         };
         [limit_bytes, limit_bytes + limit_bytes / 4]
