@@ -98,4 +98,24 @@ Late reads still paid it in a surge, and downloaded 100 to 200 MB/s. It also [sl
 
 ## What stands in the way
 
-STANDS
+**On Zen 3 the server has about a tenth to spare, and a surge needs a third.** This is a sample of 8 s, from 30 s after the surge of the run that kept 290 MB free.
+The floor for rows is about 6.5 cores, counted as [for the soak](where-the-time-goes.md#the-floor-and-how-it-was-counted).
+
+| Cores | Computing | In the kernel | The dearest parts |
+|---|--:|--:|---|
+| Read threads | 4.8 | 1.9 | CRC-32C 0.71, most of it probably the first load of a base; LZ4 0.73; copies 0.74 |
+| Ingest | 3.1 | 0.9 | LZ4 0.61; insertion 0.61 |
+| Flushes | 1.4 | 0.5 | CRC-32C 0.22. These threads waited for a core for 5.1 s a second. |
+| The submitter and the disk's threads | 0.1 | 0.8 | |
+| Eviction | 0.5 | 0.1 | |
+| **All, of 16** | 9.9 | 4.2 | |
+
+The other two cores were idle in slivers, between the bursts of threads that are tied to them. No function has more than 8% of the whole, and no byte is compressed twice.
+
+- **Images need about a core more.** After a surge they get none while every turn for flushes is taken, so the tails go on growing, and the misses with them. Giving them the flushes' cores made the WAL late instead.
+- **Pages that have no images yet are built and packed again at each miss.** That is most of the read threads' LZ4. Caching the old base with its records as a tail would spare it and a read of the disk. That was not built.
+- **A third of the answers on rows [must be built](cost-of-a-read-of-rows.md),** mostly because a packed page may not be longer than a page.
+- **Fat LTO would save about half a core,** and takes minutes more to link.
+- **Late reads go to the store,** 1,000 to 4,000 times a second for 20 s after a surge, because their layers were written around the disk.
+
+The nine signals of being behind became eight. We deleted no mode, and a read still has no single deadline.
