@@ -96,6 +96,21 @@ Late reads still paid it in a surge, and downloaded 100 to 200 MB/s. It also [sl
 - **That a collapse there was the server's.** With three threads for reading, the load tool was 5 s late, which made every read a read of history.
 - **That a backlog is cheaper to take,** because its appends are larger. Ingest took the same 8 to 9 cores for each GB/s.
 
+## The result
+
+These are single runs of `98a646da` at the full size. The other column is from an earlier machine of unknown generation, so the rows are no pairs.
+
+| Workload | `5ccf073b` | `98a646da` | Withheld | The aim |
+|---|---|---|--:|---|
+| `soak`: the worst second's p99; cores | 2.6 to 177 ms; 9.4 to 10.1 | 12.3 ms; 8.75 | 0.005 | 10 ms; 6.4 |
+| `real-steady`: p99; cores | 60 ms; 13.8 | 54 ms; 14.1 | 0.03 | 5 ms; 12 |
+| `half-the-cores`: answered in the fault | 20% | 71% | 0.04 | 70% |
+| `memory-500`: answered in the flood; failed at the end | 8%; 0 | 7%; 0 | 0.01 | [Its ceiling](admitting-misses.md); 0 |
+| `crash-at-peak`: every tenant answers after | 3.8 s | 2.8 s | | No worse |
+
+On Zen 3, `real-steady` had failed 12.6 million reads at `b1e58bc1`, with 0.45 cores withheld. It now wrote 150 MB/s of images to its end, and its tails and misses had nearly stopped growing.
+`large`, `stall` and `surge` were not run.
+
 ## What stands in the way
 
 **On Zen 3 the server has about a tenth to spare, and a surge needs a third.** This is a sample of 8 s, from 30 s after the surge of the run that kept 290 MB free.

@@ -154,3 +154,25 @@ two runs of three they were still rising by up to 1,300 in each 30 s. Nothing lo
 - **The WAL** takes about four cores in ingest, flushes and compaction, against a floor of 1.1.
 - **A busy host.** Builds since `d55384f6` failed no read with up to 1.5 cores withheld, and millions with 2.8 or more.
 - **`real-steady`** [takes 13.4 cores](cost-of-rows.md), and has a p99 of 11 ms.
+
+## Runs of `peak` and of rows, before the cores were shared
+
+`peak` ran in turns with the baseline `03190997`, each under its own load tool. The baseline failed 14.4, 12.6 and 11.7 of 16.5 million
+reads, and its tool ran seconds late. `9807fc11` failed none, and its worst second was always the first at the peak's rates:
+
+| Seed | The peak's p99, ms | Worst second's p99, ms | Cores over the whole run | Withheld |
+|---|--:|--:|--:|--:|
+| 94499 | **62** | **302** | 8.0 | 0.54 |
+| 81907 | 0.97 | **43** | 7.9 | 0.06 |
+| 92832 | 0.84 | **59** | 7.3 | 0.01 |
+
+These ran once each on calm hosts, with at most 0.05 cores withheld. The load tool had not touched its store's memory before the first, which
+[probably slowed the store](a-busy-host.md#the-first-touch-of-memory).
+
+| Workload | Build | Failed reads | p99, ms | Cores |
+|---|---|--:|--:|--:|
+| `real-steady` | `5ccf073b` | **18,500,000** | **Failed** | 12.5 |
+| `real-steady` | `80279253` | 0 | **11** | 13.4 |
+| `records` | Shortly before `b966bfcc` | 0 | **2.2** | 9.4 |
+
+At half of its tenants and rates, `half-the-cores` failed reads only during its fault, in one run of `0c3e2f98` on a Xeon.
