@@ -379,6 +379,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An administrator's large answers passed the memory budget](an-administrators-answers-passed-the-memory-budget.md)
 - [The open spill segment was read without its checksum](the-open-spill-segment-had-no-check.md)
 - [A page's spilled tails had no bound](spilled-tails-had-no-bound.md)
+- [An empty arena kept a slab](an-empty-arena-kept-a-slab.md)
 
 ### The local disk
 

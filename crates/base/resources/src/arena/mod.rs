@@ -164,6 +164,9 @@ impl Arena {
         };
         if unplanned_slabs.load(Relaxed) > tolerated_slabs() {
             shared.plan();
+        } else if shared.totals.slabs.load(Relaxed) > 0 && self.used_bytes() == 0 {
+            // A cached slot keeps the last slab of its class, which does not count as spare.
+            shared.empty_caches();
         }
         // Most slabs become empty only near the end of a pass, so it goes on well below the threshold.
         let is_draining = || {

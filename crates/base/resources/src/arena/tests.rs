@@ -124,6 +124,21 @@ fn threads_share_buffers_and_leave_nothing_behind() {
 }
 
 #[test]
+fn a_slot_in_the_cache_of_a_thread_that_has_ended_keeps_no_slab_of_an_empty_arena() {
+    let arena = Arena::new(ChunkPool::default());
+    let mut buffers = filled(&arena, 2000, || 4100);
+    let (last, shared) = (buffers.pop().unwrap(), arena.shared());
+    let class = &shared.classes[last.class().index()];
+    drop(buffers);
+    shared.empty_caches();
+    let lock = class.slabs.lock();
+    thread::spawn(move || drop(last)).join().unwrap();
+    drop(lock);
+    assert!(arena.taken_bytes() > 0);
+    assert_eq!((arena.is_fragmented(), arena.used_bytes(), arena.taken_bytes()), (false, 0, 0));
+}
+
+#[test]
 fn one_pass_gives_back_what_was_freed_at_random() {
     for kept_percent in [90, 50, 5] {
         let (pool, mut rng) = (ChunkPool::default(), Rng::with_seed(1));
