@@ -98,7 +98,16 @@ Late reads still paid it in a surge, and downloaded 100 to 200 MB/s. It also [sl
 
 ## The result
 
-These are single runs of `98a646da` at the full size. The other column is from an earlier machine of unknown generation, so the rows are no pairs.
+**The collapse is smaller, and is not cured.** `rows-surge` ran in turns on one machine, on fresh seeds, with each build under its own load tool. Each cell has the three runs in order.
+
+| | `5ccf073b` | `1794d32f` |
+|---|---|---|
+| Reads that failed from 15 to 45 s after the surge | 33%; 17%; 30% | 19%; 6%; 16% |
+| The WAL's lag then, at the p99, s | 17; 7; never caught up | 14; 6; 11 |
+| The p99 before the surge, ms | Failed; 41; failed | 1.2; 2.0; 1.2 |
+| Withheld over the run | 0.08; 0.15; 1.06 | 0.42; 0.30; 0.31 |
+
+The following are single runs of `98a646da` at the full size. The other column is from an earlier machine of unknown generation, so the rows are no pairs.
 
 | Workload | `5ccf073b` | `98a646da` | Withheld | The aim |
 |---|---|---|--:|---|
